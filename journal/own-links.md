@@ -19,7 +19,7 @@ Only the last was built.
 
 ## How it is found
 
-The search does not know which site a file is for: one folder may be two sites, and a command searches a folder before its site exists. So it notes the address of every site that the file has a secret link to, and each site looks for its own.
+The search does not know which site a file is for: one folder may be two sites, and a command searches a folder before its site exists. So it notes the address of every site that the file has a secret link to, and each site looks for those that publish its folder.
 A catalogue of other sites is served as before. The saved facts have addresses and no secrets.
 
 A link is a run of 63 or 66 letters whose checksum holds. The search looks at every 63rd byte, and further only around a letter.

@@ -219,11 +219,7 @@ func handlerOf(dir *home.Dir, s home.Service) (*folder.Handler, *home.Agreement,
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, b := range state.Blocks {
-		if slices.ContainsFunc(b.AllServices(), func(other home.Service) bool { return other.Folder == s.Folder }) {
-			files.Addresses = append(files.Addresses, b.Address)
-		}
-	}
+	files.Addresses = state.PublishersOf(s.Folder)
 	return files, agreement, nil
 }
 

@@ -113,12 +113,11 @@ func (l location) placeIn(folder location) (place string, inside bool) {
 
 // within reports whether path is folder or lies inside it, whatever links lead there. Where a disk does not answer, the names decide.
 func within(path, folder string) bool {
-	outer := locate(folder)
-	if outer.err != nil && !outer.silent() {
+	if folder == "" {
 		return false
 	}
-	inner := locate(path)
-	if inner.silent() || outer.silent() {
+	inner, outer := locate(path), locate(folder)
+	if inner.silent() || outer.err != nil { // a folder that has gone counts where it would be made again
 		_, inside := inner.placeIn(outer)
 		return inside
 	}

@@ -37,7 +37,7 @@ func publishCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&name, "as", "", "the site's `NAME`, new or already yours")
 	list := cmd.Flags().Bool("list", false, "let readers list and mirror all files, as a newly published folder does")
-	noList := cmd.Flags().Bool("no-list", false, "give no list of files if a front page stands in its place")
+	noList := cmd.Flags().Bool("no-list", false, "give readers no list of the files")
 	cmd.MarkFlagsMutuallyExclusive("list", "no-list")
 	c := newClaiming(a, cmd)
 	insistFlag(cmd, &service)

@@ -62,11 +62,16 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	a.sayf("Publishing %s (%s), and whatever %s.", plural(found.Files, "file"), folder.Size(found.Bytes),
 		either(service.OneFile, "it is changed to later", "is added later"))
 	isNew := !slices.ContainsFunc(state.Folders(), func(s home.Service) bool { return s.Folder == path })
-	if found.Fronted && service.Listed && list == nil && isNew && a.attended() {
+	switch mayAsk := list == nil && isNew && a.attended(); {
+	case service.OneFile:
+	case !service.Listed && !found.Fronted:
+		a.sayf("It has no front page and gives no list, so readers get only the files whose addresses they know.")
+	case !service.Listed:
+	case found.Fronted && mayAsk:
 		service.Listed = a.agrees("Readers get its front page. May they also list and mirror all files, even those that no page links to?")
-	} else if found.Fronted && service.Listed {
+	case found.Fronted:
 		a.sayf("Readers can list and copy all of them, also those that no page links to. To prevent that, use \"wick publish --no-list\".")
-	} else if !found.Fronted && !service.OneFile && (found.FrontedBelow || !service.Listed) {
+	case found.FrontedBelow:
 		a.sayf("It has no front page at its top, so readers get a list of its files, also those that no page links to.")
 	}
 	for _, reason := range slices.Sorted(maps.Keys(found.LeftOut)) {

@@ -12,6 +12,7 @@ State: fixed. Rank 1. Harm: exposure.
 
 **Cost.** Whoever publishes a mirror on purpose must add that flag to the command that updates it.
 
-**Tried and failed.** Letting any folder pass that is a mirror already would need no flag. But a folder that was once mended is one, and a wrong link then replaces its front page.
+**Tried and failed.** An independent test of the first form, by a model, mirrored into a published folder that was missing just then. `within` now places a missing folder where it would be made again, for every command.
+Letting any folder pass that is a mirror already would need no flag. But a folder that was once mended is one, and a wrong link then replaces its front page.
 
 **Test.** `cli.TestScripts`, in `mirror-published`.

@@ -2,18 +2,16 @@
 
 State: fixed. Rank 1. Harm: exposure.
 
-After a member had said no to listing, every subfolder without a front page of its own was still listed.
+After a member had said no to listing, every subfolder without a front page of its own was still listed, and so was the top while the site was being built.
 
-**Found by.** An independent trial of the manual as a new member, by a model, on seven real routers.
+**Found by.** An independent trial of the manual as a new member, by a model, on seven real routers. An independent test of the first fix, by a model, found the second way: during five builds, 3 of 66 and 4 of 52 answers were lists.
 
-**Cause.** `serveDirectory` decided for each directory alone, and only the list of the whole site looked at the member's choice.
+**Cause.** The member's no counted only where a front page stood at that moment.
 
-**Fix.** Without the list, a directory that lies anywhere below a front page is not found. A second router judges by the same edition.
+**Fix.** Without the list, no directory is listed, and the list of the site and its feed are refused, whatever the folder has.
 
-**Looked for elsewhere.** The feed and the mirror's list were refused already.
+**Cost.** Folders that were published before release 0.3 have the same stored value as a no. One without a front page now shows no list until `wick publish --list`, which the changelog says.
 
-**Cost.** A request for such a directory reads the directories above it. Sites that were published before there was a choice count as having said no, so their subfolders are no longer listed until `wick publish --list`.
+**Tried and failed.** The first fix spared those folders, and hid only what lay below a front page. A site generator removes that page at each build, and writes it last.
 
-**Tried and failed.** Refusing every list under `--no-list` was thought through. Folders from before the choice have the same stored value, and those without a front page would have shown nothing at all.
-
-**Test.** `folder.TestWithoutTheListNoFolderBelowAFrontPageIsListed`.
+**Test.** `folder.TestWithoutTheListNoFolderIsListed`.

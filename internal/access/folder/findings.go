@@ -49,7 +49,7 @@ func (f *findings) walk(t *tree) error {
 	if len(f.scope) == 0 {
 		return nil
 	}
-	t.loads = nil
+	t.loads, t.veiled = nil, nil
 	fronted := map[string]string{} // the place of each directory that has a front page, until one is found that can be shown
 	var failed error
 	err := walk{

@@ -9,6 +9,9 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 func TestAChangeIsOnTheDiskBeforeItIsStamped(t *testing.T) {
@@ -33,6 +36,12 @@ func TestAChangeIsOnTheDiskBeforeItIsStamped(t *testing.T) {
 	expect("no change")
 	put(t, h, "poems/sea.txt", "second")
 	expect("an edit", "poems", "poems/sea.txt")
+	must(t, os.Remove(filepath.Join(h.Path, "poems/sea.txt")))
+	time.Sleep(2 * disk.FineTick)
+	put(t, h, "poems/sea.txt", "second")
+	time.Sleep(2 * disk.FineTick)
+	expectText(t, h, "/poems/sea.txt", "second")
+	expect("the same bytes in a new file", "poems", "poems/sea.txt")
 	must(t, os.Remove(filepath.Join(h.Path, "poems/sea.txt")))
 	expect("a deletion", "poems")
 	if runtime.GOOS == "linux" {

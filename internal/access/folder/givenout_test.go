@@ -5,6 +5,8 @@ package folder
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestNoFileGivesOutItsOwnSitesLink(t *testing.T) {
@@ -44,8 +47,28 @@ func TestNoFileGivesOutItsOwnSitesLink(t *testing.T) {
 	}
 }
 
-func TestWithoutTheListNoFolderBelowAFrontPageIsListed(t *testing.T) {
-	for _, front := range []string{"index.html", "index.php", "uploads/index.md"} {
+func TestNoNameGivesOutItsOwnSitesLink(t *testing.T) {
+	own := claim.Link{Block: claim.Address{1}, Secret: claim.Secret{2}}
+	h := folderOf(t, map[string]string{own.Host() + "/index.html": "saved", own.Host() + ".txt": "saved"})
+	h.Addresses = []claim.Address{own.Block}
+	if ways := leaks(h, own.Host()); ways != nil {
+		t.Errorf("it gets out by %q", ways)
+	}
+}
+
+func TestNoPDFShowsItsOwnSitesLink(t *testing.T) {
+	own := claim.Link{Block: claim.Address{1}, Secret: claim.Secret{2}}
+	h := folderOf(t, map[string]string{"paper.pdf": fmt.Sprintf("%%PDF-1.4\n1 0 obj<<>>stream\nBT <%x> Tj ET\nendstream endobj\n%%%%EOF", own.Host())})
+	h.Addresses = []claim.Address{own.Block}
+	var breach error
+	if get(h, "/paper.pdf").Code == http.StatusOK {
+		breach = errors.New("a page that shows the link is served")
+	}
+	knownbug.Expect(t, "own-link-is-shown-in-a-pdf", breach)
+}
+
+func TestWithoutTheListNoFolderIsListed(t *testing.T) {
+	for _, front := range []string{"index.html", "index.php", "uploads/index.md", "amid-a-build.txt"} {
 		first := published(t, t.TempDir())
 		must(t, os.MkdirAll(filepath.Join(first.Path, "uploads/new"), 0o700))
 		put(t, first, front, "front")
@@ -53,7 +76,7 @@ func TestWithoutTheListNoFolderBelowAFrontPageIsListed(t *testing.T) {
 		scanned(t, first)
 		for _, h := range []*Handler{first, followerOf(t, first)} {
 			h.Listed = false
-			expectStatus(t, h, map[string]int{"/uploads/new/": http.StatusNotFound, "/uploads/new/proof.txt": http.StatusOK})
+			expectStatus(t, h, map[string]int{"/uploads/new/": http.StatusNotFound, "/uploads/new/proof.txt": http.StatusOK, filelist.ListPath: http.StatusForbidden})
 			h.Listed = true
 			expectStatus(t, h, map[string]int{"/uploads/new/": http.StatusOK})
 		}

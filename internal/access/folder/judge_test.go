@@ -107,7 +107,7 @@ func TestFactsOutlastARestartButNotAChange(t *testing.T) {
 	first.Private, first.memory.unsaved = t.TempDir(), 2*worthSaving
 	before := listOf(t, first)
 	put(t, first, "changed", "3")
-	second := &Handler{Path: first.Path, Private: first.Private}
+	second := &Handler{Path: first.Path, Private: first.Private, Listed: true}
 	must(t, second.Check())
 	if second.memory.get("kept").Sum != before[1].Sum || listOf(t, second)[0].Sum == before[0].Sum {
 		t.Errorf("after %v it knows %v", before, second.memory.known)

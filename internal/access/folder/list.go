@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"path"
 	"strconv"
 	"strings"
 
@@ -84,31 +83,36 @@ func (v *view) hasContested() bool {
 	return false
 }
 
-// catchUp reports whether the first holder has scanned in a follower's place. Whoever gets no list must not time whether that is off.
+// catchUp reports whether the first holder has scanned in a follower's place.
 func (v *view) catchUp() bool {
 	if !v.unchecked {
 		return false
 	}
-	_, fronted := v.reviewList(outcome{})
-	v.unchecked = fronted || !v.site().CatchUp(v.ctx)
+	v.unchecked = !v.site().CatchUp(v.ctx)
 	return !v.unchecked
 }
 
-// reviewList counts the files that will get no hash by waiting, and tells whether some directory has a front page.
-func (v *view) reviewList(o outcome) (stuck int, fronted bool) {
+// lists reports whether readers may have names. It never depends on what the folder has, since a front page is gone during each build.
+func (h *Handler) lists() bool { return h.Listed || h.OneFile }
+
+// countStuck counts the files that will get no hash by waiting.
+func (v *view) countStuck(o outcome) (stuck int) {
 	lost := losses(v.Away())
 	for name, content := range v.holder.Edition().List(v.Folder) {
 		_, pending := o.pending[name]
 		if content.Kind == edition.Unknown && !entryOf(name, content).IsWithheldFront() || (pending || content.Kind == edition.Unhashed) && lost.cover(name) {
 			stuck++
 		}
-		fronted = fronted || !v.Listed && content != aDirectory && IsFrontPage(path.Base(name))
 	}
-	return stuck, fronted
+	return stuck
 }
 
 // mayList answers the request itself unless the visitor can have all names now.
 func (v *view) mayList(w http.ResponseWriter, r *http.Request) (o outcome, stuck int, ok bool) {
+	if !v.lists() && !v.peer {
+		http.Error(w, "This site does not list its files.", http.StatusForbidden)
+		return o, 0, false
+	}
 	o, ok = v.scanForList(w, r)
 	if !ok {
 		return o, 0, false
@@ -116,12 +120,7 @@ func (v *view) mayList(w http.ResponseWriter, r *http.Request) (o outcome, stuck
 		catchingUp(w)
 		return o, 0, false
 	}
-	var fronted bool
-	v.errand.aside(elsewhere, func() { stuck, fronted = v.reviewList(o) })
-	if fronted && !v.peer {
-		http.Error(w, "This site does not list its files.", http.StatusForbidden)
-		return o, 0, false
-	}
+	v.errand.aside(elsewhere, func() { stuck = v.countStuck(o) })
 	return o, stuck, true
 }
 

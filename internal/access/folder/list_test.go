@@ -56,12 +56,10 @@ func TestTwoCopiesHaveOneListAndTheSameTags(t *testing.T) {
 	}
 }
 
-func TestAFrontPageRulesOutTheListUnlessTheMemberKnowsOfIt(t *testing.T) {
+func TestThereIsNoListUnlessTheMemberKnowsOfIt(t *testing.T) {
 	h := folderOf(t, map[string]string{"a": ""})
 	h.Listed = false
-	if got := listOf(t, h); len(got) != 1 {
-		t.Errorf("got %v", got)
-	}
+	expectStatus(t, h, map[string]int{filelist.ListPath: http.StatusForbidden, "/": http.StatusNotFound})
 	put(t, h, "inner/index.html", "")
 	put(t, h, "inner/draft", "")
 	if reply := get(h, filelist.ListPath); reply.Code != http.StatusForbidden || strings.Contains(reply.Body.String(), "draft") {
@@ -73,7 +71,7 @@ func TestAFrontPageRulesOutTheListUnlessTheMemberKnowsOfIt(t *testing.T) {
 func TestSizesBeyond32Bits(t *testing.T) {
 	for _, size := range []int64{2 << 30, 5 << 30} {
 		stop := make(chan struct{})
-		h := &Handler{Path: t.TempDir(), Stop: stop, hashWait: 1}
+		h := &Handler{Path: t.TempDir(), Stop: stop, hashWait: 1, Listed: true}
 		patch(t, filepath.Join(h.Path, "film"), size, size-1, 'z')
 		reply := get(h, "/film", "Range", "bytes=-1")
 		if reply.Body.String() != "z" || reply.Header().Get("ETag") != "" {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -39,6 +40,8 @@ func (t *tree) judge(place string) error {
 	err := judgeName(filepath.Base(place))
 	if err == nil && disk.Hidden(t.top, place) {
 		return ErrHidden
+	} else if err == nil && t.host.hasOwnLink(facts{Linked: metadata.SitesIn(filepath.Base(place))}) {
+		return ErrOwnLink
 	}
 	return err
 }

@@ -101,8 +101,8 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 			return nil, errFronted
 		} else if !v.holder.Serving() {
 			return nil, errUnsure
-		} else if err := v.checkListed(directory.name); err != nil {
-			return nil, err
+		} else if !v.lists() {
+			return nil, fs.ErrNotExist
 		}
 		return listing(path.Join("/", directory.name), children, v.titlesOf(entriesOf(children))), nil
 	})
@@ -125,25 +125,6 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 		}
 	}
 	notFound(w)
-}
-
-// checkListed fails for a directory that lies below a front page, unless the member lets readers list all files.
-func (v *view) checkListed(name string) error {
-	for !v.Listed && name != "" {
-		name = path.Dir("/" + name)[1:]
-		above, err := v.resolve(name, 0)
-		if err != nil {
-			return err
-		}
-		_, fronted, err := v.children(above)
-		above.close()
-		if err != nil {
-			return err
-		} else if fronted {
-			return fs.ErrNotExist
-		}
-	}
-	return nil
 }
 
 // serveFront reports whether it has answered, which it does unless there surely is no such page.

@@ -52,7 +52,8 @@ type tree struct {
 	host     *Handler
 	errand   *errand
 	// loads has what each directory that was looked into has for readers, by its place.
-	loads map[string]load
+	loads  map[string]load
+	veiled map[string]bool // see isVeiled
 	// displaced are the mount points that show what the member no longer has there.
 	displaced []string
 	shunned   losses  // the places that it keeps away from, since they do not answer

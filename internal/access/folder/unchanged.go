@@ -40,7 +40,7 @@ func (u *unchanged) sift(t *tree, prefix string, directory *item, names []string
 		name := prefix + inner
 		value, _ = memory.GetNext(&finger, value[:0], filepath.FromSlash(name))
 		known := unpackFacts(value)
-		settled := known.hashed() && known.Again == 0 && (dated || known.Stamp.Changed <= newest)
+		settled := known.hashed() && !h.flushes.awaits(name, known.Stamp) && known.Again == 0 && (dated || known.Stamp.Changed <= newest)
 		plain := settled && known.Traces == metadata.Traces{} && !h.hasOwnLink(known) && !IsFrontPage(inner)
 		if plain && matches(h.pathOf(name), contentOf(known.Stamp.Size, known.Sum)) {
 			t.errand.turnToIn(directory.place, inner)

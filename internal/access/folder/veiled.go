@@ -22,13 +22,20 @@ const (
 
 // isVeiled reports whether a directory has only files that are held back, or is empty and lies in such a one.
 func (t *tree) isVeiled(place string) bool {
-	for ; place != "."; place = filepath.Dir(place) {
-		above := &directoryFiles{tree: t, place: filepath.Dir(place)}
-		if load := t.loadOf(above, filepath.Base(place)); load != nothing {
-			return load == onlyHeldBack
-		}
+	if place == "." {
+		return false
 	}
-	return false
+	veiled, known := t.veiled[place]
+	if !known {
+		above := &directoryFiles{tree: t, place: filepath.Dir(place)}
+		load := t.loadOf(above, filepath.Base(place))
+		veiled = load == onlyHeldBack || load == nothing && t.isVeiled(above.place)
+		if t.veiled == nil {
+			t.veiled = map[string]bool{}
+		}
+		t.veiled[place] = veiled
+	}
+	return veiled
 }
 
 // loadOf stops at the first published file, and looks into each directory once.

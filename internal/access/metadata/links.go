@@ -3,6 +3,7 @@ package metadata
 import (
 	"io"
 	"slices"
+	"strings"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -18,6 +19,13 @@ func (s Sites) Has(site claim.Address) bool {
 		}
 	}
 	return false
+}
+
+// SitesIn returns those that a name has a secret link to.
+func SitesIn(name string) Sites {
+	var s search
+	s.links([]byte(name))
+	return Sites(strings.Join(s.sites, ""))
 }
 
 // linksInText searches a text as far as the budget reaches, which is further than it is searched for names.

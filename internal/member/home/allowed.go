@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -141,4 +142,14 @@ func (s *State) Folders() (services []Service) {
 		}
 	}
 	return services
+}
+
+// PublishersOf returns the addresses of the blocks that have a folder, even if it is paused.
+func (s *State) PublishersOf(folder string) (addresses []claim.Address) {
+	for _, b := range s.Blocks {
+		if folder != "" && slices.ContainsFunc(b.AllServices(), func(service Service) bool { return service.Folder == folder }) {
+			addresses = append(addresses, b.Address)
+		}
+	}
+	return addresses
 }

@@ -21,8 +21,8 @@ type Service struct {
 
 	Folder  string `json:"folder,omitempty"`   // an absolute path
 	OneFile bool   `json:"one_file,omitempty"` // Folder is a file
-	// Listed lets readers list and mirror all files, also those beside a front page. Folders that were published
-	// before there was such a list lack it, since their members may count on a file that nothing links to.
+	// Listed lets readers list and mirror the files. Folders that were published
+	// before there was that choice lack it, since their members may count on a file that nothing links to.
 	Listed bool `json:"listed,omitempty"`
 
 	Inbox Inbox `json:"inbox,omitzero"`
