@@ -12,6 +12,6 @@ In Chromium, an address with a fragment stayed at "This page keeps trying" after
 
 **Cost.** The page opens at its top, in Firefox too, since a proxy never learns the fragment.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The first form let Go spell the path anew. An independent test of it, by a model, put a bar in a path. Firefox's reload then had another address, passed for a first request, and brought a `SameSite=Strict` cookie to a request that another site had caused.
 
-**Test.** `browser.TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid`.
+**Test.** `browser.TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid` and `browser.TestAWaitingPageKeepsItsAddressAsTheBrowserSpeltIt`.

@@ -13,6 +13,6 @@ An inbox's second router was likewise called "not published". Its card now says 
 
 **Cost.** None.
 
-**Tried and failed.** Nothing. The card does not know whether that second router is on just now, so it tells what can still be read.
+**Tried and failed.** The first form also said that the links work while the second router was off, as an independent test of it, by a model, found. The card now tells the two apart.
 
 **Test.** `homepage.TestACardSaysWhoStillServesASite` and `homepage.TestAnInboxsSecondRouterIsNotShownAsDead`.

@@ -71,7 +71,8 @@ func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) 
 		first, r.Header = page.header, page.headerFor(r)
 	}
 	// Without an address, Chromium would only jump to the window's fragment. The dot keeps a path from passing for a host.
-	refresh := "1; url=/." + r.URL.RequestURI()
+	// The spelling is the browser's own, or the reload would pass for a first request.
+	refresh := "1; url=/." + fetch.PathAndQuery(r)
 	if reloads && time.Since(page.at) < promptReload {
 		when = stream.AwayAtLast
 	}

@@ -101,3 +101,11 @@ func TestAnotherWindowsTryTakesNoLoginFromTheFirst(t *testing.T) {
 		t.Errorf("the site got the cookies %q", sent)
 	}
 }
+
+func TestAWaitingPageKeepsItsAddressAsTheBrowserSpeltIt(t *testing.T) {
+	g, _ := gateToAwaySite(t)
+	const path = "/a%2Fb|c?d=^"
+	if _, header, _ := ask(t, g.address, "GET http://"+other+path+" HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1"); header.Get("Refresh") != "1; url=/."+path {
+		t.Errorf("it goes on to %q", header.Get("Refresh"))
+	}
+}

@@ -122,6 +122,11 @@ func (s site) StillServedBy() (names []string) {
 	return names
 }
 
+// HearsFromASecond reports whether some second router is in touch.
+func (s site) HearsFromASecond() bool {
+	return slices.ContainsFunc(s.status.Holders, func(h control.Holder) bool { return h.Step != control.Away && h.Step != control.Invited })
+}
+
 // WasInbox reports whether the site's links have been given to senders, who must not get a folder to read.
 func (s site) WasInbox() bool { return s.InboxKeys != home.InboxKeys{} }
 

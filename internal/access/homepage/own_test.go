@@ -58,11 +58,17 @@ func TestOnlyACrowdedSiteIsOfferedWhatWouldHelpItAndThatHasNotBeenChosen(t *test
 func TestACardSaysWhoStillServesASite(t *testing.T) {
 	for holder, served := range map[home.Holder]bool{{Name: "attic", Key: home.Key{1}}: true, {Name: "invited"}: false} {
 		s, b := newScene(t), home.Block{Name: "diary", Standing: home.Held, Services: []home.Service{{Folder: "/diary"}}, Holders: []home.Holder{holder}}
+		var heard []control.Holder
 		s.member.Examine = func(context.Context) (r doctor.Report) {
 			r.State, r.Running = &home.State{Blocks: []home.Block{b}}, true
 			r.Blocks = []control.Block{{Name: b.Name, Saved: true, Services: []control.Service{{Source: "/diary", Trouble: control.Missing}}}}
+			r.Blocks[0].Holders = heard
 			return r
 		}
+		if page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String(); strings.Contains(page, "still work") || strings.Contains(page, "whenever one is on") != served {
+			t.Errorf("while %s is off:\n%s", holder.Name, page)
+		}
+		heard = []control.Holder{{Name: holder.Name, Step: control.InStep}}
 		page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String()
 		saysGone := strings.Contains(page, "gives readers nothing") || strings.Contains(page, ">offline<")
 		if saysGone == served || strings.Contains(page, "still work at <bdi>attic") != served {
