@@ -31,6 +31,9 @@ A first holder on an old disk lacks stamps that came before its order. So a chan
 The plan answered "not yet" until it had reached the bin. But a full disk strands versions, and an erasure is how the owner frees that disk. So such a version goes on the list, and the order outlasts it.
 "Not yet" remains for a name to which an outdated file may be on its way, since that is in no record.
 
+A first form also let a copy that had never been in step take repeated orders. Every order concerns such a copy, so one for the last versions of another folder took what it replaced during its first copying.
+Reading found that, and `history.TestANewCopyTakesNoRepeatedOrderBeforeItKnowsItsFolder` shows it.
+
 ## Sealed versions
 
 | Option | Verdict |
@@ -38,6 +41,11 @@ The plan answered "not yet" until it had reached the bin. But a full disk strand
 | Keep the ledger's line without its hash | The plan. The copy's disk would show every sealed name, which tests forbid, and each reader of the ledger would need a new case |
 | Seal the path to a second key of the first router | More keys, and it helps only while that router lasts |
 | A label in the sealed file, with a hash for each step of the path | Chosen. It cannot be lost apart from its file, and shows no name. A thief can test guesses of a path, but not of a text |
+
+## What it costs
+
+`history.BenchmarkOrder` gives an order for `/` to one copy. In one run of three orders each, on crowded cores, that took 29 ms with 100 versions and 1.07 s with 30,000. Release 0.7.0, which listed nothing then, took 17 ms and 0.12 s.
+The command also reads the whole history once after the order, and scans the folder a second time. Neither was timed.
 
 ## What was not changed
 

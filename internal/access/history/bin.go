@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -57,6 +58,8 @@ type bin struct {
 	// Only the keeper's Run uses these. No erasure is tried for the rest after one has failed.
 	failedAt time.Time
 	rest     time.Duration
+	// unreadAt is when its versions last could not be read, in Unix milliseconds. No list is made for a minute after that.
+	unreadAt atomic.Int64
 
 	using sync.Mutex  // is held while the book is read or stored, and comes before mu
 	file  fs.FileInfo // the book's, as it was last read or stored

@@ -13,6 +13,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
@@ -98,8 +99,15 @@ func (b *bin) inventory(ctx context.Context) (inv inventory, err error) {
 	if inv.plain, err = inv.copy.Versions(ctx); err == nil {
 		inv.sealed, err = b.labels(inv.copy)
 	}
+	if err != nil {
+		b.unreadAt.Store(time.Now().UnixMilli())
+	}
 	inv.away = slices.Compact(slices.Sorted(slices.Values(append(inv.away, inv.copy.Away()...)))) // a disk may have come or gone meanwhile
 	return inv, err
+}
+
+func (b *bin) wasJustUnread() bool {
+	return time.Since(time.UnixMilli(b.unreadAt.Load())).Abs() < time.Minute
 }
 
 // A binding applies one erasure's order to an inventory.
@@ -300,7 +308,10 @@ func (b *bin) checkReady(e Erasure, own bool) error {
 	arriving, known := c.Arriving(e.Seen)
 	// A copy that has not met its first holder since the folder has moved would take all its versions for the former folder's.
 	// And nothing else shows that it has heard of the changes before an order without stamps.
-	knowsFolder := len(spans) == 0 || slices.Contains(e.Folders, spans[len(spans)-1].Folder)
+	knowsFolder := len(spans) > 0 && slices.Contains(e.Folders, spans[len(spans)-1].Folder)
+	if len(spans) == 0 { // every order concerns a new copy, which takes only a command's word that it is meant
+		knowsFolder = e.Path != unknownPath && !e.Last
+	}
 	hasHeard := own || e.Earlier != nil || knowsFolder && len(e.Seen) > 0 || b.inContact() || c.Cramped()
 	if !known || !hasHeard {
 		return errors.New("it has yet to hear of the site's latest changes")

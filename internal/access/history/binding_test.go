@@ -241,3 +241,21 @@ func TestARestoreNoticesADayThatTheLedgerHasLost(t *testing.T) {
 		s.expectPast(later, files{"renamed": "1", "still": "3"})
 	})
 }
+
+func TestANewCopyTakesNoRepeatedOrderBeforeItKnowsItsFolder(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.put(files{"novel": "the only draft", "film": "long"})
+		s.order("", true)
+		s.orders[0].Folders = []FolderID{"another"}
+		f := &follower{stage: s, folder: filepath.Join(s.TempDir(), "copy"), site: "site"}
+		f.stand(Standing{Version: 1, Invitation: "first"})
+		f.unspanned.Store(true)
+		f.start(true)
+		s.Cleanup(func() { f.stop() })
+		s.put(files{"novel": "spoilt"})
+		f.unspanned.Store(false)
+		f.skip(0, true)
+		f.skip(ErasureDays+1, true)
+		f.expectBin("novel=the only draft")
+	})
+}

@@ -209,6 +209,8 @@ func (b *bin) consider(ctx context.Context, s Standing) {
 			return true
 		case !o.Concerns(known.Spans):
 			return !mayChange // its next span may be of that folder
+		case b.wasJustUnread():
+			return false
 		case s.cancels(o.Token, s.Invitation):
 			return b.change(func(now *book) bool { return now.settle(o.Token) }) == nil
 		}
@@ -226,7 +228,7 @@ func (b *bin) consider(ctx context.Context, s Standing) {
 func (b *bin) review(ctx context.Context, e Erasure) error {
 	completes := e.Open && (e.At == 0 || len(e.awayOf(b.keeper.Site, b.copy().Away())) == 0)
 	spares := e.Last && b.inContact()
-	if !completes && !spares {
+	if !completes && !spares || b.wasJustUnread() {
 		return nil
 	}
 	b.keeper.erasing.Lock()

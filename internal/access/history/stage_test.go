@@ -117,6 +117,7 @@ type follower struct {
 	folder    string
 	site      string
 	away      atomic.Bool
+	unspanned atomic.Bool // it follows, but is not yet in step
 	unvouched atomic.Bool
 	ahead     atomic.Int64 // how wrong the time is that it is given
 	standing  atomic.Pointer[Standing]
@@ -170,7 +171,9 @@ func (f *follower) follow(ctx context.Context, k *Keeper, c *mirror.Copy) {
 		f.stage.mu.Lock()
 		e, folder := f.stage.holder.Edition(), f.stage.folder
 		f.stage.mu.Unlock()
-		c.Follow(e, 0)
+		if c.Follow(e, 0); f.unspanned.Load() {
+			continue
+		}
 		k.Note(c, &Sighting{Folder: folder, Port: 80, Contact: contact, Holds: time.Second, State: fmt.Sprint(e.Vector()), Edition: e})
 	}
 }
