@@ -44,7 +44,7 @@ func TestAnOfferedReleaseIsOnTheDisk(t *testing.T) {
 
 func TestRootOffersNoReleaseInAMembersDirectory(t *testing.T) {
 	args, path := offerCommand(t)
-	if os.Chown(path, 65534, 65534) != nil {
+	if os.Geteuid() != 0 || os.Chown(path, 65534, 65534) != nil {
 		t.Skip("needs root")
 	}
 	if out, err := exec.Command(args[0], args[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(out), "belongs to another user") {

@@ -95,13 +95,14 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 	var children []edition.Found
 	page, done, err := v.share(v.errand, "listing "+directory.name, func() (_ []byte, err error) {
 		var fronted bool
-		if children, fronted, err = v.children(directory); err != nil {
+		switch children, fronted, err = v.children(directory); {
+		case err != nil:
 			return nil, err
-		} else if fronted {
+		case fronted:
 			return nil, errFronted
-		} else if !v.holder.Serving() {
+		case !v.holder.Serving():
 			return nil, errUnsure
-		} else if !v.lists() {
+		case !v.lists():
 			return nil, fs.ErrNotExist
 		}
 		return listing(path.Join("/", directory.name), children, v.titlesOf(entriesOf(children))), nil

@@ -221,8 +221,10 @@ func (c *Copy) sweep() {
 
 // Check fails unless the folder has a copy. A mount point without its disk has none.
 func (c *Copy) Check() error {
-	_, err := os.Stat(filepath.Join(c.Folder, ownFolder))
-	return err
+	if _, err := os.Stat(filepath.Join(c.Folder, ownFolder)); err != nil {
+		return err
+	}
+	return disk.CheckInPlace(c.Folder)
 }
 
 // Has returns what has come from the site under a name. It never waits for the disk, and knows nothing before the record has been read.
