@@ -96,6 +96,7 @@ func TestWhatBecomesOfAnErasureWhenItsSecondRouterIsShutOff(t *testing.T) {
 		"undelivered, put back and rekeyed": {func(d *withdrawal) {
 			d.putBackBeforeTheOrder()
 			d.run(d.first, "rekey", "essays")
+			d.run(d.first, "confirm", "essays") // the old disk waits for the second router that this has shut off
 			d.rejoin()
 		}, false},
 		"retired and invited again": {func(d *withdrawal) { d.retire(); d.rejoin() }, true},
