@@ -151,6 +151,7 @@ func TestFriendsKeepAllThatAnOwnerOf300SitesAdds(t *testing.T) {
 	long.Heavy(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {0, 2}, {1, 2}})
+		w.lastFor(10 * time.Minute)
 		owner, folder := w.mesh[0], t.TempDir()
 		putBack := w.copyDisk(owner)
 		owner.Kill()
@@ -165,6 +166,11 @@ func TestFriendsKeepAllThatAnOwnerOf300SitesAdds(t *testing.T) {
 		}))
 		w.check(owner.Start(w.ctx))
 		w.check(owner.Await(w.ctx, func(s control.Status) bool { return s.CaughtUp }))
+		began := time.Now()
+		if said := w.said(owner, "set", "limit_mbit", "50"); !strings.Contains(said, "takes the router about") || time.Since(began) > 5*time.Second {
+			t.Errorf("behind all those, after %v it says %q", time.Since(began), said)
+		}
+		time.Sleep(3 * time.Minute)
 		if said := w.said(owner, "link", "add", "site-7", "dora"); strings.Contains(said, onlyOnThisDisk) {
 			t.Fatalf("it says %q", said)
 		}

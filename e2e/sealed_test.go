@@ -430,7 +430,7 @@ func TestARouterStartsAgainWhenItsDirectoryIsPutBackUnderIt(t *testing.T) {
 	} {
 		inVirtualTimeAs(t, name, func(t testing.TB) {
 			w, owner, reader := newPair(t)
-			w.lastFor(time.Hour)
+			w.lastFor(12 * time.Minute)
 			e, old := w.publishEssays(owner), t.TempDir()
 			owner.Kill()
 			w.tool("cp", "-a", owner.Dir+"/.", old)
@@ -516,7 +516,7 @@ func TestAnOldDiskNeitherServesNorReadsBesideOneFriendWhoMayHaveBeenRemoved(t *t
 		inVirtualTimeAs(t, fmt.Sprint("removed ", removes), func(t testing.TB) {
 			w := newWorld(t, 3, [][2]int{{0, 1}, {0, 2}})
 			owner, eve, ben := w.mesh[0], w.mesh[1], w.mesh[2]
-			w.lastFor(time.Hour)
+			w.lastFor(12 * time.Minute)
 			ours, theirs := w.publishEssays(owner), w.publishEssays(eve)
 			putBack := w.copyDisk(owner)
 			if eve.Kill(); removes {

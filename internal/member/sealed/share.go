@@ -88,6 +88,9 @@ func (c *Copies) Fit(friends []Peer, items []Item) bool {
 		sizeOf(due) <= len(friends)*room
 }
 
+// PagesFor returns about how many pages some items take.
+func PagesFor(items []Item) int { return sizeOf(items) / (roomForSmall / Pages) }
+
 func sizeOf(items []Item) (size int) {
 	var last Item
 	for _, item := range items {

@@ -41,10 +41,22 @@ func (p *pace) anyTimeBeforeNext(now time.Time) time.Time {
 	return now.Add(rand.N(max(p.due.Sub(now), 1)))
 }
 
+// timeFor returns about how long some more pages take.
+func (p *pace) timeFor(pages int) (total time.Duration) {
+	ahead := *p
+	for range pages {
+		total += ahead.least * 3 / 2
+		ahead.ease()
+	}
+	return total
+}
+
+func (p *pace) ease() { p.least = min(p.least+p.least/easing, steadyGap) }
+
 // advance draws the next time from the last, and passes over those that the router has missed.
 func (p *pace) advance(now time.Time) {
 	for next := true; next; next = !p.due.After(now) {
 		p.due = p.due.Add(p.least + rand.N(p.least))
-		p.least = min(p.least+p.least/easing, steadyGap)
+		p.ease()
 	}
 }

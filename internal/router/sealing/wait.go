@@ -17,6 +17,9 @@ import (
 // patience is how long a wait lasts without progress. A router that starts has caught up by then, even beside a friend who is off.
 const patience = 30 * time.Second
 
+// longestBacklog is the longest that a command waits for the pages of many additions, such as hundreds of new sites.
+const longestBacklog = time.Minute
+
 // The reasons for which a wait fails. Each ends a sentence of a command's.
 var (
 	errNoFriendUp = errors.New("no friend is up")
@@ -78,7 +81,11 @@ func (e *Exchange) release() {
 	if hopeless == nil && !e.copies.Fit(takers, items) {
 		hopeless = errTooMuch
 	}
-	lacking, now, silent := e.lacking(items), time.Now(), errSilent
+	unkept := slices.DeleteFunc(slices.Clone(items), func(item sealed.Item) bool { return item.IsNotice() || e.isKept(item) })
+	if takes := e.pace.timeFor(sealed.PagesFor(unkept)); hopeless == nil && e.current && e.fetchedAll(takers) && takes > longestBacklog {
+		hopeless = fmt.Errorf("passing on all that you have added takes the router about %d minutes", int(takes.Minutes())+1)
+	}
+	lacking, now, silent := subjects(unkept), time.Now(), errSilent
 	if !e.current {
 		silent = errBehind
 	}
@@ -136,13 +143,15 @@ func (e *Exchange) takers() (friends []sealed.Peer, _ error) {
 	return nil, errRefused
 }
 
-// lacking returns the subjects of the decisions that an old disk would not find.
-func (e *Exchange) lacking(items []sealed.Item) map[sealed.Item]bool {
-	lacking := map[sealed.Item]bool{}
+// fetchedAll reports whether the router knows what some friends have.
+func (e *Exchange) fetchedAll(friends []sealed.Peer) bool {
+	return !slices.ContainsFunc(friends, func(friend sealed.Peer) bool { return !e.copies.Ready(friend) })
+}
+
+func subjects(items []sealed.Item) map[sealed.Item]bool {
+	all := map[sealed.Item]bool{}
 	for _, item := range items {
-		if !item.IsNotice() && !e.isKept(item) {
-			lacking[subject(item)] = true
-		}
+		all[subject(item)] = true
 	}
-	return lacking
+	return all
 }
