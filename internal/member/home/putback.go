@@ -21,24 +21,32 @@ func (d *Dir) stateToChange() (*State, error) {
 		state.Invitations[i].Unseen = false
 	}
 	if state.Unchecked = true; verdict == stampDiffers {
-		if !d.remembered() { // and so it is more than a new mode
+		stamped, damaged := strconv.ParseInt(strings.TrimSpace(stamp), 10, 64)
+		if !d.remembered() && (damaged != nil || !d.stateUnwrittenSince(stamped)) {
 			state.doubtFriends()
 		}
-		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(stamp)
+		state.PutBack, state.Replaced = true, state.Replaced || damaged == nil && d.stateBorn() > stamped
 	}
 	return state, nil
 }
 
-// stateBornAfter reports whether state.json is known to be another file than was stamped. A new mode or hard link does not make it so.
-func (d *Dir) stateBornAfter(stamp string) bool {
-	stamped, damaged := strconv.ParseInt(strings.TrimSpace(stamp), 10, 64)
+// stateBorn returns when state.json was made, or 0 if the system does not say.
+func (d *Dir) stateBorn() int64 {
 	file, err := disk.Open(d.Path(store.StateFile))
 	if err != nil {
-		return false
+		return 0
 	}
 	defer file.Close()
-	footing, err := disk.FootingOf(file)
-	return damaged == nil && err == nil && footing.Born > stamped
+	footing, _ := disk.FootingOf(file) // which is zero if that fails
+	return footing.Born
+}
+
+// stateUnwrittenSince reports whether state.json is known to have had no more than a new mode, owner or hard link since it was stamped.
+// A copy is born later, is dated later, or keeps a date from before the birth of the file that it overwrites.
+func (d *Dir) stateUnwrittenSince(stamped int64) bool {
+	born := d.stateBorn()
+	stat, _ := d.statOf(store.StateFile)
+	return born != 0 && born <= stat.Modified && stat.Modified <= stamped
 }
 
 // IsCopy reports whether the state is known to be a copy whose router has not caught up since.

@@ -60,3 +60,33 @@ func TestAWriteThatIsCutOffLeavesNoCopy(t *testing.T) {
 		t.Error("a copy of it passes for the original")
 	}
 }
+
+func TestOnlyAStateThatWasWrittenAgainPutsFriendsInDoubt(t *testing.T) {
+	rewrite := func(date time.Time) func(string) error {
+		return func(path string) error {
+			return errors.Join(os.WriteFile(path, must(os.ReadFile(path)), 0o600), os.Chtimes(path, date, date))
+		}
+	}
+	for _, trial := range []struct {
+		name   string
+		change func(path string) error
+		doubts bool
+	}{
+		{"a new mode", func(path string) error { return os.Chmod(path, 0o600) }, false},
+		{"a hard link", func(path string) error { return errors.Join(os.Link(path, path+".link"), os.Remove(path+".link")) }, false},
+		{"cp", rewrite(time.Now().Add(time.Minute)), true},
+		{"cp -a", rewrite(time.Now().Add(-time.Hour)), true},
+	} {
+		d := granting(t)
+		for stamp := d.stateStamp(); d.stateStamp() == stamp; { // until the file system's clock has moved
+			check(t, trial.change(d.Path(store.StateFile)))
+		}
+		if d.stateBorn() == 0 {
+			t.Skip("this file system does not say when a file was made")
+		}
+		restartMachine(d)
+		if check(t, d.NoteCopy()); must(d.State()).Doubts() != trial.doubts {
+			t.Errorf("after %s and a start of the machine, it has doubts: %v", trial.name, !trial.doubts)
+		}
+	}
+}
