@@ -248,19 +248,20 @@ func (b *binding) lookAround(site string) {
 }
 
 // handOver keeps the texts of the versions that stay. One that was renamed has no file of its own, and would lose its text with the other name's.
+// Each such version gets one, since any of them may be on another erasure's list, and that may yet be cancelled.
 func (b *binding) handOver(ctx context.Context, texts map[filelist.Sum]mirror.Version) (err error) {
-	heirs := map[filelist.Sum]mirror.Version{}
+	heirs := map[uint64]mirror.Version{}
 	for v := range b.plain {
 		if _, goes := texts[v.Sum]; !goes || v.End == mirror.Unseen || b.Takes.Has(idOf(v)) || b.isOthers(v) {
 			continue
 		} else if !b.copy.HasFile(v) && v.End != mirror.Current {
-			heirs[v.Sum] = v
+			heirs[idOf(v)] = v
 		} else if !slices.ContainsFunc(b.Erasures, func(other Erasure) bool { return other.Takes.Has(idOf(v)) }) {
 			delete(texts, v.Sum)
 		}
 	}
-	for sum, heir := range heirs {
-		if from, lacking := texts[sum]; lacking {
+	for _, heir := range heirs {
+		if from, lacking := texts[heir.Sum]; lacking {
 			if failed := b.copy.Share(ctx, from, heir); failed != nil {
 				err = fmt.Errorf("it cannot keep the text of %s apart from that of %s: %w", heir.Name, from.Name, cmp.Or(errors.Unwrap(failed), failed))
 			}

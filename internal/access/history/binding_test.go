@@ -259,3 +259,25 @@ func TestANewCopyTakesNoRepeatedOrderBeforeItKnowsItsFolder(t *testing.T) {
 		f.expectBin("novel=the only draft")
 	})
 }
+
+func TestATextThatWasRenamedTwiceOutlastsErasuresOfItsOtherNames(t *testing.T) {
+	for _, firstIsCancelled := range []bool{false, true} {
+		onStage(t, func(s *stage) {
+			f := s.follower(s.TempDir())
+			then := s.put(files{"novel": "the only draft"})
+			s.put(files{"telling": "the only draft"}, "novel")
+			s.put(files{"wrong": "the only draft"}, "telling")
+			s.put(nil, "wrong")
+			var cancelled []string
+			if firstIsCancelled {
+				cancelled = []string{s.order("novel", false, f).Token}
+			}
+			s.order("telling", false, f)
+			s.order("wrong", false, f)
+			must(s, Amend(s.Context(), f.remote(), Amendment{Cancel: cancelled}))
+			f.skip(ErasureDays+1, true)
+			f.expectBin("novel=the only draft")
+			s.expectPast(then, files{"novel": "the only draft"})
+		})
+	}
+}
