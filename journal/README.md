@@ -57,6 +57,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Time without feedback](time-without-feedback.md) | In use |
 | [A friend's silence outlasts a quick restart](silence-outlasts-a-restart.md) | In use |
 | [Doors open on routers that stay on](doors-that-stay-on.md) | In use |
+| [Catching up again](catching-up-again.md) | In use |
 
 ## Flows and sessions
 
@@ -178,18 +179,23 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Bytes within a meeting](bytes-in-meetings.md) | In use |
 | [Large folders](large-folders.md) | In use |
 | [Firm changes](firm-changes.md) | In use |
-| [Edits that no second router has copied yet](uncopied-edits.md) | In use |
+| [Edits that no second router has copied yet](uncopied-edits.md) | Partly gone: a follower shows [whole editions](whole-editions.md) |
 | [Publishing a change](publishing-a-change.md) | In use |
-| [Arbiters for second routers](arbiters.md) | In use |
+| [Arbiters for second routers](arbiters.md) | Partly gone: [arbiters now answer](arbiters-that-answer.md), and routes prove nothing |
 | [Arbiters, tested by another](arbiters-tested.md) | A record of 0.7 |
 | [Second routers as a state machine, and its model](replica-model.md) | In use |
 | [A backup is never replaced](backups-are-never-replaced.md) | In use |
 | [Saved means that a friend has it](saved-at-a-friend.md) | In use |
 | [A router that has not caught up commits to nothing](unchecked-routers.md) | In use |
 | [Testing sealed copies with receipts](testing-saved-at-a-friend.md) | A record of 0.7 |
-| [History by evidence](history-by-evidence.md) | In use |
+| [History by evidence](history-by-evidence.md) | Partly gone: [receipts](erasures-by-receipt.md) replaced its erasures |
 | [An independent test of histories](history-tested.md) | A record of 0.7 |
 | [The door of an old disk](doors-of-old-disks.md) | Partly gone: the new door, which lost |
+| [Arbiters that answer](arbiters-that-answer.md) | In use |
+| [A follower shows one whole edition](whole-editions.md) | In use |
+| [Why a follower copied more slowly than a reader read](quick-copies.md) | In use |
+| [Erasures by receipt](erasures-by-receipt.md) | In use |
+| [On an old disk, any difference shuts](any-difference-shuts.md) | In use |
 
 ## Publishing and reading
 
@@ -233,6 +239,9 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Pages from Word and OpenDocument files](pages-from-documents.md) | In use |
 | [Heads as they come](heads-as-they-come.md) | In use |
 | [An independent test of aliases, longer links and the home page](test-of-aliases-links-and-buttons.md) | A record of 0.7 |
+| [Pages that keep their words](pages-that-keep-their-words.md) | In use |
+| [Names in files that no pattern knew](names-in-files.md) | In use |
+| [A site's own link in its files](own-links.md) | In use |
 
 ## The lab, tests and whole runs
 
