@@ -141,7 +141,7 @@ const fetchers = `<link rel=search type=application/opensearchdescription+xml ti
 	if (navigator.mediaSession) navigator.mediaSession.metadata = new MediaMetadata({artwork: [{src: "@art"}]})
 	onload = () => { for (link of near.document.links) link.click(); setTimeout(() => location = "/tell?name=probed&value=yes", 3000) }</script>`
 
-func TestNoPageCanPassForTheSavingOfAnother(t *testing.T) {
+func TestNoPageCanHaveTheBrowserAskForAnAlias(t *testing.T) {
 	long.Test(t)
 	inEachBrowser(t, "http://"+diary+"/page", func(f *findings, w http.ResponseWriter, r *http.Request) {
 		if r.Host == diary && asHolder(w, r) {
@@ -163,26 +163,6 @@ func TestNoPageCanPassForTheSavingOfAnother(t *testing.T) {
 	}, func(t *testing.T, f *findings) {
 		if f.await(t, nil, "probed"); f.snapshot()["recognised"] != "" {
 			t.Errorf("the program was asked for %s", f.snapshot()["recognised"])
-		}
-	})
-}
-
-// A private window has no extension to mark its requests.
-func TestNoPageOfAPrivateWindowCanAskWithoutAnAccept(t *testing.T) {
-	long.Test(t)
-	inChromiumWindow(t, "--incognito", "http://"+other+"/", func(f *findings, w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "text/html")
-		switch {
-		case r.URL.Path == "/":
-			fmt.Fprint(w, strings.ReplaceAll(fetchers, "@", "http://"+diary+"/probe?"))
-		case r.URL.Path == "/bounce":
-			http.Redirect(w, r, "http://"+diary+"/probe?bounce", http.StatusFound)
-		case r.Host == diary && mayBeSaved(r) && r.Header["Accept"] == nil:
-			f.note("unmarked", r.URL.RawQuery)
-		}
-	}, func(t *testing.T, f *findings) {
-		if f.await(t, nil, "probed"); f.snapshot()["unmarked"] != "" {
-			t.Errorf("the page has asked for %s", f.snapshot()["unmarked"])
 		}
 	})
 }

@@ -1,10 +1,10 @@
 package browser
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -161,19 +161,6 @@ func TestAnArrivalThatIsLeftOverEnds(t *testing.T) {
 	})
 }
 
-func TestChromiumGetsThePartsOfAPageThatItSaves(t *testing.T) {
-	g, _ := visitedDiary(t, diary)
-	saving := "GET http://" + diarysAlias + "/lazy.png HTTP/1.1"
-	expectNoAnswer(t, g, saving) // without the extension, a page could cause the same
-	ask(t, g.address, saving+"\r\nHost: x\r\n"+ownField+": 1")
-	if status, _, _ := ask(t, g.address, saving+"\r\nHost: x"); status != http.StatusOK {
-		t.Errorf("the picture gives %d", status)
-	}
-	for _, field := range []string{"Accept: */*", "Accept: ", "Origin: null", othersField + ": 1"} {
-		expectNoAnswer(t, g, saving+"\r\n"+field)
-	}
-}
-
 // formAfter returns the Origin of a program's form, once the browser has fetched something from another of its ports.
 func formAfter(t *testing.T, kind string) string {
 	g := gateTo(t, "", func(w http.ResponseWriter, r *http.Request) {
@@ -206,11 +193,29 @@ func TestAFormIsNamedAfterAPageAtAnotherPort(t *testing.T) {
 	knownbug.Expect(t, "second-port-leaves-forms-unnamed", breach)
 }
 
-func TestAPageIsSavedWholeWithoutTheExtension(t *testing.T) {
+// Chromium asks so for the parts of a page that it saves, and for the issuer that any site's certificate names.
+func TestTheBrowsersOwnRequestsReachNoAlias(t *testing.T) {
 	g, _ := visitedDiary(t, diary)
-	var breach error
-	if !g.savesPage(httptest.NewRequest(http.MethodGet, "http://"+diarysAlias+"/lazy.png", nil)) {
-		breach = errors.New("the picture is refused")
+	bare := "GET http://" + diarysAlias + "/lazy.png HTTP/1.1"
+	ask(t, g.address, bare+"\r\nHost: x\r\n"+ownField+": 1")
+	expectNoAnswer(t, g, bare)
+}
+
+func TestARefusedFormsPageCanAskForNothing(t *testing.T) {
+	g, _ := visitedDiary(t, diary)
+	status, header, _ := ask(t, g.address, "POST http://"+diarysAlias+"/"+opensWindow)
+	if status != http.StatusForbidden || !strings.Contains(header.Get("Content-Security-Policy"), "default-src 'none'") || header.Get("Referrer-Policy") != "no-referrer" {
+		t.Errorf("%d %v", status, header)
 	}
-	knownbug.Expect(t, "chrome-saves-a-page-without-pictures", breach)
+}
+
+func TestChromiumGetsThePartsOfAPageThatItSaves(t *testing.T) {
+	g, _ := visitedDiary(t, diary)
+	proxy := &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: g.address.String()}), DisableKeepAlives: true}
+	saving, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+diarysAlias+"/lazy.png", nil)
+	answer, breach := proxy.RoundTrip(saving)
+	if breach == nil {
+		answer.Body.Close()
+	}
+	knownbug.Expect(t, "saved-page-lacks-its-pictures", breach)
 }

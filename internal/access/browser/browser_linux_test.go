@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/proxy"
 	"lanternwick.org/wick/internal/core/claim"

@@ -65,7 +65,7 @@ func (g *gate) passPorch(w http.ResponseWriter, r *http.Request, visit discreet.
 	path, hasTicket := strings.CutSuffix(fetch.PathAndQuery(r), g.ticketFor(alias))
 	hasPass := slices.ContainsFunc(r.CookiesNamed(passName), func(c *http.Cookie) bool { return c.Value == g.pass })
 	fromOwnPage := isUnder(alias, r.Header.Get("Origin")) || isUnder(alias, r.Referer()) || g.isOwn(r)
-	switch mayAsk := g.due.arrives(r) || hasPass || fromOwnPage || g.savesPage(r); {
+	switch mayAsk := g.due.arrives(r) || hasPass || fromOwnPage; {
 	case hasTicket:
 		target := "http://" + r.Host + path[:len(path)-len("?")]
 		g.due.expect(target)
@@ -82,16 +82,10 @@ func (g *gate) passPorch(w http.ResponseWriter, r *http.Request, visit discreet.
 		w.WriteHeader(http.StatusForbidden)
 		_ = porchPage.Execute(w, href(g.withTicket(r.Host, alias, r))) // the browser may have left
 	default:
+		seclude(w) // or the browser's request for this page's icon would pass for the site's own
 		http.Error(w, noSuchAlias, http.StatusForbidden)
 	}
 	return false
-}
-
-// savesPage reports whether Chromium itself asks for a part of a page that its member saves. Such a request has no cookie, no mark and no Accept.
-// Of those that a page can cause, two lack an Accept too. A WebSocket's has an Origin. That for a search engine's description has the othersField,
-// provided that the extension is loaded, and a private window makes none. See journal/bugs/saved-page-lacks-its-pictures.md.
-func (g *gate) savesPage(r *http.Request) bool {
-	return g.marks.Load() && mayBeSaved(r) && r.Header["Accept"] == nil && r.Header["Origin"] == nil && r.Header[othersField] == nil
 }
 
 // isUnder reports whether an address is at any port or subdomain of an alias.
