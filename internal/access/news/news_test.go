@@ -191,3 +191,10 @@ func TestAFormsNewNonceIsNoChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAnItemWithinAClosedEntryIsNoEntry(t *testing.T) {
+	const feed = `<rss><item><list xmlns="urn:tei"><item>salt</item></list><title>A</title><link>/a</link></item></rss>`
+	if _, entries, fault := readFeed(feedOf(feed)); describe(entries) != "A=/a" || fault != nil {
+		t.Errorf("got %s, %v", describe(entries), fault)
+	}
+}

@@ -18,9 +18,13 @@ const (
 
 // newDecoder returns a decoder whose elements are nested rightly, whatever the text has.
 func newDecoder(text []byte) *xml.Decoder {
-	raw := xml.NewDecoder(bytes.NewReader(mend(text)))
+	text = mend(text)
+	count := func(start string) int {
+		return bytes.Count(text, []byte(start+"item")) + bytes.Count(text, []byte(start+"entry"))
+	}
+	raw := xml.NewDecoder(bytes.NewReader(text))
 	raw.Strict, raw.Entity = false, xml.HTMLEntity
-	return xml.NewTokenDecoder(&nester{raw: raw, count: map[xml.Name]int{}})
+	return xml.NewTokenDecoder(&nester{raw: raw, count: map[xml.Name]int{}, leavesOpen: count("</") < count("<")})
 }
 
 // A nester ends the elements that a text leaves open, and drops the end of one that is not open.
@@ -29,6 +33,8 @@ type nester struct {
 	open  []xml.Name
 	count map[xml.Name]int // of each name in open
 	held  xml.Token        // comes once the elements before it have ended
+	// leavesOpen says that the text does not end all its entries, so one within another is the next.
+	leavesOpen bool
 }
 
 // Token implements xml.TokenReader.
@@ -41,7 +47,7 @@ func (n *nester) Token() (token xml.Token, err error) {
 		}
 		switch t := token.(type) {
 		case xml.StartElement:
-			if isItem(t.Name) && t.Name.Space == "" && n.count[t.Name] > 0 {
+			if n.leavesOpen && isItem(t.Name) && t.Name.Space == "" && n.count[t.Name] > 0 {
 				n.held = token
 				return n.end(), nil
 			} else if len(n.open) == maxDepth {
