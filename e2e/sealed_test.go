@@ -550,6 +550,25 @@ func TestAnOldDiskNeitherServesNorReadsBesideOneFriendWhoMayHaveBeenRemoved(t *t
 	}
 }
 
+func TestAnOldDiskServesOnceTwoFriendsHaveBeenUpInTurn(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {0, 2}})
+		owner, first, second := w.mesh[0], w.mesh[1], w.mesh[2]
+		e, putBack := w.publishEssays(owner), w.copyDisk(owner)
+		w.run(owner, "set", "limit_mbit", "50")
+		second.Kill()
+		putBack()
+		w.check(owner.Await(w.ctx, func(s control.Status) bool { return s.CaughtUp }))
+		w.shows(owner, "status", `wick\s+friend\s+confirm`)
+		first.Kill()
+		w.shows(owner, "friend list", first.Name+" +down")
+		w.check(second.Start(w.ctx))
+		w.check(owner.AwaitReachable(w.ctx, e.main))
+		w.reads(second, e.main, "lamps.txt", "On lamps")
+	})
+}
+
 func TestARenewedOldDiskUnlocksItsLinksByTheWordsForItsFormerCard(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {

@@ -21,7 +21,10 @@ func (d *Daemon) doubting() bool {
 	if d.vouched || !d.state.Doubts() {
 		return false
 	}
-	heard := slices.DeleteFunc(d.state.Peers(), func(f home.Friend) bool { return !d.node.Directory().HasAllOf(route.Friend(f.ID)) })
+	heard := slices.DeleteFunc(d.state.Peers(), func(f home.Friend) bool {
+		d.heardFrom[f.Key] = d.heardFrom[f.Key] || d.node.Directory().HasAllOf(route.Friend(f.ID))
+		return !d.heardFrom[f.Key]
+	})
 	d.vouched = home.Vouch(heard) && !d.outOfDate(claim.Address{})
 	return !d.vouched
 }
