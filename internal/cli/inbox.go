@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -121,7 +120,7 @@ func (a *app) checkReceivable(state *home.State, path string) error {
 	if within(a.path, path) || within(path, a.path) {
 		return fmt.Errorf("%s overlaps the router's directory, which has its keys", printable(path))
 	}
-	if dir, err := os.UserHomeDir(); err == nil && within(dir, path) {
+	if holdsHome(path) {
 		return fmt.Errorf("%s holds all your files", printable(path))
 	}
 	for _, f := range state.Follows {

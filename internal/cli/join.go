@@ -122,7 +122,7 @@ func (a *app) prepareCopy(state *home.State, name, folder string) error {
 	if b := publisherOf(state, folder, name); b != nil {
 		return fmt.Errorf("%s overlaps what %s publishes: choose another folder", folder, b.Name)
 	}
-	if dir, err := os.UserHomeDir(); err == nil && within(dir, folder) {
+	if holdsHome(folder) {
 		return fmt.Errorf("%s holds all your files, and the site's owner could replace any of them: name a new folder", folder)
 	}
 	if err := checkNoInbox(state, folder); err != nil {

@@ -112,16 +112,21 @@ func (l location) placeIn(folder location) (place string, inside bool) {
 }
 
 // within reports whether path is folder or lies inside it, whatever links lead there. Where a disk does not answer, the names decide.
-func within(path, folder string) bool {
-	if folder == "" {
-		return false
-	}
-	inner, outer := locate(path), locate(folder)
-	if inner.silent() || outer.err != nil { // a folder that has gone counts where it would be made again
-		_, inside := inner.placeIn(outer)
+func within(path, folder string) bool { return folder != "" && locate(path).isWithin(locate(folder)) }
+
+// holdsHome reports whether a folder is the member's home directory, or holds that. All commands in one process have
+// the same one, so a shared lookup would join commands that run on different clocks, as in tests.
+func holdsHome(folder string) bool {
+	dir, err := os.UserHomeDir()
+	return err == nil && folder != "" && lookUp(filepath.Clean(dir)).isWithin(locate(folder))
+}
+
+func (l location) isWithin(outer location) bool {
+	if l.silent() || outer.err != nil { // a folder that has gone counts where it would be made again
+		_, inside := l.placeIn(outer)
 		return inside
 	}
-	return slices.ContainsFunc(inner.around, func(info fs.FileInfo) bool { return os.SameFile(info, outer.info) })
+	return slices.ContainsFunc(l.around, func(info fs.FileInfo) bool { return os.SameFile(info, outer.info) })
 }
 
 // sameFolder also knows a folder that has gone, by where it would be made again.

@@ -48,6 +48,7 @@ const (
 	Away       Reason = "away"       // the disk at the name is not there
 	Foreign    Reason = "foreign"    // a mirror or another site's copy has put it in the bin
 	Stray      Reason = "stray"      // it lies at a name, and the copy has no record of it
+	Nameless   Reason = "nameless"   // it was on its way when the copy ceased to follow, so its path is unknown
 	SetAside   Reason = "set-aside"  // it lies in mirror.ChangedFolder
 )
 
@@ -201,7 +202,7 @@ func (b *bin) bind(ctx context.Context, inv inventory, e Erasure, named []string
 		}
 	}
 	bound.judgeSealed(named)
-	bound.lookAround(b.keeper.Site)
+	bound.lookAround(b.keeper.Site, b.inContact())
 	bound.Takes = setOf(bound.ids)
 	return bound.Receipt, bound.handOver(ctx, texts)
 }
@@ -224,9 +225,15 @@ func (b *binding) judgeSealed(named []string) {
 }
 
 // lookAround finds what lies outside the ledger. Another router is told no name that may be the copy's own member's.
-func (b *binding) lookAround(site string) {
+func (b *binding) lookAround(site string, inContact bool) {
 	for _, place := range b.e.awayOf(site, b.away) {
 		b.stay(Away, place, "")
+	}
+	follows := inContact || b.runs && !b.own // a retired copy still runs, but gets no order from a first holder
+	if !follows && !b.e.Last {               // or else they are tidied, or go with the last versions
+		for _, at := range b.copy.Nameless() {
+			b.stay(Nameless, at, "")
+		}
 	}
 	if b.e.Path == unknownPath {
 		return

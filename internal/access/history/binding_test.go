@@ -149,6 +149,9 @@ func TestAReceiptTellsOfFilesThatTheLedgerLacks(t *testing.T) {
 		f.expectReceipt(f.remote(), "essay")
 		f.expectReceipt(f.remote(), "diary", Stay{Why: Stray, Count: 1}, Stay{Why: SetAside, Count: 1})
 		f.expectReceipt(f.Own(), "diary", Stay{Why: Stray, Count: 1, Name: "diary/hers"}, Stay{Why: SetAside, Count: 1, Name: mirror.ChangedFolder + "/1/diary/may"})
+		f.skip(0, false)
+		must(s, os.WriteFile(filepath.Join(f.folder, filelist.MirrorFolder, "parts", "00-1"), []byte("1"), 0o600))
+		f.expectReceipt(f.Own(), "essay", Stay{Why: Nameless, Count: 1, Name: filelist.MirrorFolder + "/parts/00-1"})
 	})
 }
 

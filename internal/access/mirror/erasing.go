@@ -114,6 +114,17 @@ func (c *Copy) SetAside() map[string]string {
 	return names
 }
 
+// Nameless returns where the files lie that have been fetched, whole or in part, and have yet to take a name.
+func (c *Copy) Nameless() (paths []string) {
+	for _, place := range c.allPlaces() {
+		files, _ := os.ReadDir(filepath.Join(c.Folder, place, partsFolder)) // Away tells of a disk that is not there
+		for _, file := range files {
+			paths = append(paths, place+partsFolder+"/"+file.Name())
+		}
+	}
+	return paths
+}
+
 // HasFile reports whether a version's own file is there. One that was renamed, or has come back under another name, has none.
 func (c *Copy) HasFile(v Version) bool { return v.Place != "" && c.has(v.Place) }
 
