@@ -92,10 +92,15 @@ type warning struct {
 	obstacle replica.Obstacle // that has outlasted the last try
 }
 
+// hasLinks reports whether there is a meeting in which a follower has said that it has stored the present links.
+func (s *Site) hasLinks(m *replica.Meeting) bool {
+	return m != nil && m.Theirs().Links.Digest == s.share(replica.Serial{}).Digest
+}
+
 // isWarned reports whether a follower can no longer honour any revoked link to a folder. If that is unknown, it has the arbiters asked.
-func (s *Site) isWarned(follower home.Key, hasLinks func() bool) (bool, replica.Obstacle) {
+func (s *Site) isWarned(follower home.Key, m *replica.Meeting) (bool, replica.Obstacle) {
 	revocations, _ := s.Revocations(s.Block) // before the links, so that those have all of them
-	p, has := s.present(), len(revocations) == 0 || hasLinks()
+	p, has := s.present(), len(revocations) == 0 || s.hasLinks(m)
 	s.warnings.mu.Lock()
 	defer s.warnings.mu.Unlock()
 	if s.warnings.of == nil {
@@ -113,18 +118,23 @@ func (s *Site) isWarned(follower home.Key, hasLinks func() bool) (bool, replica.
 	return false, w.obstacle
 }
 
-// warn waits for a follower's arbiters, unless that is there to be told.
+// warn waits for a follower's arbiters. One that is there first has a moment to store the links, which spares them the question.
 func (s *Site) warn(p *period, follower home.Key, w *warning) {
 	var revocations []claim.Address
+	var since time.Time
 	warned, obstacle := false, replica.NoObstacle
 	for until := time.Now().Add(warnFor); p.lasts() && time.Now().Before(until); pause(p, warnEvery, nil) {
-		revocations, _ = s.Revocations(s.Block)
-		v := s.view()
-		if v.Fresh(v.With(follower)) {
-			obstacle = replica.NoObstacle
-			break
+		if now, _ := s.Revocations(s.Block); !slices.Equal(now, revocations) {
+			revocations, since = now, time.Now()
 		}
-		if warned, obstacle = v.AsFirst().HasWarned(follower); warned || obstacle == replica.FollowerTooOld {
+		v := s.view()
+		m := v.With(follower)
+		if warned = s.hasLinks(m); warned {
+			break
+		} else if v.Fresh(m) && v.Since(since) < replica.DiskWait {
+			continue
+		}
+		if warned, obstacle = v.AsFirst().HasWarned(follower, since); warned || obstacle == replica.FollowerTooOld {
 			break
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const allDoors = 1<<meshDoors - 1
@@ -322,6 +323,29 @@ func TestFollowersShowTheEarlierVersionAlsoAfterAGapBetweenLeases(t *testing.T) 
 		}
 		if got := second.shows("a.txt"); got != "one" {
 			t.Errorf("it shows %q", got)
+		}
+	})
+}
+
+func TestAFollowerThatCannotStoreARevocationNeedsItsArbitersAndThenCountsAsWarned(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		isWarned := func() bool { return !first.Followers(first.alive)[0].Unwarned }
+		second.readOnly.Store(true)
+		must(0, first.Update(func(s *home.State) error {
+			_, err := s.Blocks[0].AddReader("ben", home.Mesh{})
+			s.Blocks[0].RemoveReader("ben")
+			return err
+		}))
+		if isWarned() {
+			t.Error("it counts as warned at once")
+		}
+		if time.Sleep(longestLag); !isWarned() || !second.takesVisitors() {
+			t.Error("it does not count as warned, or does not serve")
+		}
+		second.unanswered.Store(true)
+		if time.Sleep(longestLag); second.takesVisitors() {
+			t.Error("it serves on the first holder's word alone")
 		}
 	})
 }

@@ -106,7 +106,7 @@ func (s *Site) take(shared *home.Shared, theirs replica.Serial, from *meeting) {
 		return home.Owner{Network: s.Network, State: state}.Take(s.Block, *shared)
 	})
 	s.change(func(v *view) {
-		v.untaken = err
+		v.untaken, v.LacksLinks = err, err != nil
 		if err == nil {
 			v.Links, v.taken = theirs, true
 		}

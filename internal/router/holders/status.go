@@ -93,8 +93,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 			holders = append(holders, home.Holder{Name: unknownHolder, Key: m.Key})
 		}
 	}
-	hasLinks := func(m *replica.Meeting) bool { return m.Theirs().Links.Digest == s.share(replica.Serial{}).Digest }
-	hasAll := func(m *replica.Meeting) bool { return hasLinks(m) && s.view().AsFirst().HasAll(m) }
+	hasAll := func(m *replica.Meeting) bool { return s.hasLinks(m) && s.view().AsFirst().HasAll(m) }
 	// A member who is told that a change has arrived may switch this router off.
 	ctx, cancel := context.WithTimeout(ctx, s.checkWait())
 	defer cancel()
@@ -126,7 +125,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		f.HoldsBack = h.Joined() && v.AsFirst().HeldBackBy(h.Key)
 		m := v.With(h.Key)
 		if h.Joined() {
-			warned, obstacle := s.isWarned(h.Key, func() bool { return m != nil && hasLinks(m) })
+			warned, obstacle := s.isWarned(h.Key, m)
 			if f.HoldsBack {
 				obstacle = v.AsFirst().ObstacleTo(h.Key)
 			}
@@ -148,7 +147,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 			}
 		}
 		if m != nil {
-			f.HasLinks = hasLinks(m)
+			f.HasLinks = s.hasLinks(m)
 			for _, r := range m.Theirs().Reports {
 				f.Bins = append(f.Bins, control.BinReport{Port: r.Port.Port, Cramped: r.Cramped, Erasures: r.Erasures, ErasesAt: r.ErasesAt})
 			}

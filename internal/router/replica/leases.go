@@ -97,7 +97,7 @@ func (s Follower) hasLease() bool {
 
 // noteLed follows each message that has been taken in whole.
 func (s *State) noteLed(m *Meeting) {
-	if !m.WithFirst || !m.Merged || !m.Theirs().Serving {
+	if !m.WithFirst || !m.Merged || !m.Theirs().Serving || s.LacksLinks {
 		return
 	}
 	f := s.AsFollower()
@@ -218,9 +218,9 @@ func (s First) outlastsPings(follower home.Key) bool {
 	return min(s.Since(s.Began), s.Since(s.heardAt[follower])) >= pingGranted
 }
 
-// HasWarned reports whether a follower that is away has every revocation, wherever it may serve alone, or else what keeps it from that.
-// It has the arbiters asked for a while.
-func (s First) HasWarned(follower home.Key) (bool, Obstacle) {
+// HasWarned reports whether a follower has every revocation, wherever it may serve, or else what keeps it from that. It has the arbiters
+// asked for a while. The last revocation was before some time, and the links have gone ahead of the answer to any ping since.
+func (s First) HasWarned(follower home.Key, since time.Time) (bool, Obstacle) {
 	if lasting := s.ObstacleTo(follower); lasting == FollowerTooOld || lasting == ArbitersAway {
 		return false, lasting
 	}
@@ -229,7 +229,7 @@ func (s First) HasWarned(follower home.Key) (bool, Obstacle) {
 	switch v := s.askArbiters(follower, q, q.Doors); {
 	case v.TooOld:
 		return false, ArbitersTooOld
-	case v.Agreed && v.Wait <= 0 && s.InTouch() && s.outlastsPings(follower):
+	case v.Agreed && v.Wait <= 0 && s.InTouch() && (s.Since(since) >= pingGranted || s.outlastsPings(follower)):
 		return true, NoObstacle
 	}
 	return false, ArbitersDisagree
