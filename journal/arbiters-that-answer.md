@@ -41,6 +41,9 @@ That counts both directions with IPv6 headers, less an idle period of the same l
 - An arbiter learns a lasting token, the direction of a guard, which throwaway addresses belong together, and their number to within a factor of two. One that also reads the site could match a signpost to an edit by its time.
   The guard learns the list of arbiters, and when its guest is apart from the other holder. Visitors cause no question, unless one is the first on a new leg. All this is from reading, since the simulator has no followers.
 
+Leak study B was repeated with this change and [the new catch-ups](catching-up-again.md). Observers named 5.05% of owners by fetching, or 6.34% with the leg's width, and 3.85% of readers, and linked 11.39% of blocks. [0.7.0 had](leaks-0.7.md) 5.1%, 6.3%, 3.9% and 11.4%.
+Beside six routers of 0.7.0, two of this release kept a site in step. Each then waited for the other when that was off, and said why, and `wick confirm` let the first go on.
+
 ## Wrong guesses
 
 - **Publishing among followers could go.** It was deleted, and three tests of availability then failed: with two followers, a first holder that failed just after an edit left that page refused until it returned. It came back as `replica/outrun.go`.

@@ -13,6 +13,16 @@
 
 The first two figures grow with the backlog. None of this is a guarantee: a record that is slow to come looks like a longer split.
 
+## On real routers
+
+A second router and one neighbour were cut off behind a line of 1 Mbit/s, while 900 sites were claimed. Links to three programs that it served were revoked, and it was retired from two more sites.
+Requests then began every quarter or half second, from just before the line was mended. The cores were crowded. Times run from the mending to the end of the last stale answer.
+
+| | Pages by a revoked link, of 90 | Pages from the retired router to its neighbour, of 120 |
+| --- | --- | --- |
+| 0.7.0, two runs | 4, until 18.3 s; 2, until 7.1 s | 9, until 2.1 s; 8, until 1.3 s |
+| With the changes, one run | 0 | 2, until 0.2 s |
+
 ## Options that lost
 
 - **Comparing with every friend that is catching up.** One with an empty disk differs everywhere, and all its friends would list its whole tree again and again.

@@ -33,7 +33,9 @@ func (a *app) awaitWarned(ctx context.Context, site *home.Block) {
 		}
 		block = status.Blocks[at]
 		unwarned = slices.DeleteFunc(slices.Clone(block.Holders), func(h control.Holder) bool { return !h.Unwarned })
-		hopeful := slices.ContainsFunc(unwarned, func(h control.Holder) bool { return h.Obstacle != control.FollowerTooOld || h.IsUp() })
+		hopeful := slices.ContainsFunc(unwarned, func(h control.Holder) bool {
+			return h.Obstacle != control.FollowerTooOld && h.Obstacle != control.FollowerOverruled || h.IsUp()
+		})
 		if !hopeful || time.Since(began) > warningWait {
 			break
 		} else if !told && time.Since(began) > time.Second {

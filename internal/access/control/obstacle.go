@@ -5,10 +5,11 @@ type Obstacle string
 
 // The obstacles.
 const (
-	ArbitersAway     Obstacle = "arbiters-away"
-	ArbitersDisagree Obstacle = "arbiters-disagree"
-	ArbitersTooOld   Obstacle = "arbiters-too-old"
-	FollowerTooOld   Obstacle = "second-router-too-old"
+	ArbitersAway      Obstacle = "arbiters-away"
+	ArbitersDisagree  Obstacle = "arbiters-disagree"
+	ArbitersTooOld    Obstacle = "arbiters-too-old"
+	FollowerTooOld    Obstacle = "second-router-too-old"
+	FollowerOverruled Obstacle = "second-router-confirmed"
 )
 
 // Explain returns a sentence about a second router with this name.
@@ -18,6 +19,8 @@ func (o Obstacle) Explain(name string) string {
 		return "Most of the mesh's steadiest routers are out of reach"
 	case ArbitersTooOld:
 		return "Too many of the mesh's steadiest routers run a release that cannot confirm the news"
+	case FollowerOverruled:
+		return `After "wick confirm" on a second router, ` + name + " may be serving without the news"
 	case FollowerTooOld:
 		return name + " runs a release that does not make sure of the news before it serves"
 	}

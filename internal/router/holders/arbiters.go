@@ -134,7 +134,7 @@ func (s *Site) warn(p *period, follower home.Key, w *warning) {
 		} else if v.Fresh(m) && v.Since(since) < replica.DiskWait {
 			continue
 		}
-		if warned, obstacle = v.AsFirst().HasWarned(follower, since); warned || obstacle == replica.FollowerTooOld {
+		if warned, obstacle = v.AsFirst().HasWarned(follower, since); warned || obstacle >= replica.FollowerTooOld { // which no wait ends
 			break
 		}
 	}
@@ -149,4 +149,5 @@ func (s *Site) warn(p *period, follower home.Key, w *warning) {
 var obstacles = map[replica.Obstacle]control.Obstacle{
 	replica.ArbitersAway: control.ArbitersAway, replica.ArbitersDisagree: control.ArbitersDisagree,
 	replica.ArbitersTooOld: control.ArbitersTooOld, replica.FollowerTooOld: control.FollowerTooOld,
+	replica.FollowerOverruled: control.FollowerOverruled,
 }

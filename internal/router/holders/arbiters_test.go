@@ -349,3 +349,33 @@ func TestAFollowerThatCannotStoreARevocationNeedsItsArbitersAndThenCountsAsWarne
 		}
 	})
 }
+
+func TestNoRevocationCountsAgainstAFollowerThatItsMemberHasHadServe(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		isWarnedAfterRevoking := func(reader string) bool {
+			must(0, first.Update(func(s *home.State) error {
+				_, err := s.Blocks[0].AddReader(reader, home.Mesh{})
+				s.Blocks[0].RemoveReader(reader)
+				return err
+			}))
+			first.Followers(first.alive)
+			time.Sleep(time.Minute)
+			return !first.Followers(first.alive)[0].Unwarned
+		}
+		first.stop()
+		second.unanswered.Store(true)
+		time.Sleep(time.Minute)
+		second.confirm()
+		second.stop()
+		first.start().put("later") // for another signpost
+		if time.Sleep(time.Minute); isWarnedAfterRevoking("ben") {
+			t.Error("it counts as warned")
+		}
+		second.start().serves("later")
+		second.stop()
+		if !isWarnedAfterRevoking("cy") {
+			t.Error("it does not count as warned, although it has been met since")
+		}
+	})
+}

@@ -218,6 +218,17 @@ func (s First) outlastsPings(follower home.Key) bool {
 	return min(s.Since(s.Began), s.Since(s.heardAt[follower])) >= pingGranted
 }
 
+// noteOverruled remembers the notice of passedLabel for each follower that is away. One that is cut off goes on past any later signpost.
+func (s First) noteOverruled(followers []home.Key) {
+	for _, key := range followers {
+		if p := s.panelOf(key); !p.Overruled && !s.Fresh(s.With(key)) && s.isGiven(passedLabel) {
+			p.Overruled = true
+			s.setPanel(p)
+			s.changed()
+		}
+	}
+}
+
 // HasWarned reports whether a follower has every revocation, wherever it may serve, or else what keeps it from that. It has the arbiters
 // asked for a while. The last revocation was before some time, and the links have gone ahead of the answer to any ping since.
 func (s First) HasWarned(follower home.Key, since time.Time) (bool, Obstacle) {
@@ -227,6 +238,8 @@ func (s First) HasWarned(follower home.Key, since time.Time) (bool, Obstacle) {
 	q := s.question(follower)
 	q.Signpost, q.Revocations = claim.Address{}, true
 	switch v := s.askArbiters(follower, q, q.Doors); {
+	case s.panelOf(follower).Overruled || s.isGiven(passedLabel):
+		return false, FollowerOverruled
 	case v.TooOld:
 		return false, ArbitersTooOld
 	case v.Agreed && v.Wait <= 0 && s.InTouch() && (s.Since(since) >= pingGranted || s.outlastsPings(follower)):
@@ -240,11 +253,12 @@ type Obstacle uint8
 
 // The obstacles.
 const (
-	NoObstacle       Obstacle = iota
-	ArbitersAway              // most have no route
-	ArbitersDisagree          // most do not answer, or lack the record
-	ArbitersTooOld            // too many run a release that cannot answer
-	FollowerTooOld            // it runs a release that does not ask them
+	NoObstacle        Obstacle = iota
+	ArbitersAway               // most have no route
+	ArbitersDisagree           // most do not answer, or lack the record
+	ArbitersTooOld             // too many run a release that cannot answer
+	FollowerTooOld             // it runs a release that does not ask them
+	FollowerOverruled          // its member may have had it serve without them
 )
 
 // ObstacleTo returns that for a follower.
