@@ -19,6 +19,8 @@ const (
 	reopenWithin = 2 * time.Minute
 	// A flow is given up when an answer has taken leastPatience, which doubles up to Lease.
 	leastPatience = 3 * time.Second
+	// slowestLine is in bytes a second. A long question has more time for its first answer, since all doors' flows share the line.
+	slowestLine = 4000
 	// tooOldFor is how long a door of an earlier release is left alone, unless it restarts.
 	tooOldFor = 10 * time.Minute
 )
@@ -30,6 +32,8 @@ type line struct {
 	channel *channel.Channel
 	asked   []time.Duration // when each unanswered question left
 	unsent  []claim.Address // those of the question that the flow has yet to take
+
+	answered bool // the flow has had an answer to the whole question
 
 	agreedAt time.Duration // when the last question left to which the door has agreed
 	agreedOn digest
@@ -109,7 +113,12 @@ func (l *line) hear() {
 }
 
 func (l *line) patience() time.Duration {
-	return max(sched.Doubled(leastPatience, l.broken, Lease), 2*l.trip) + time.Duration(len(l.asked)-1)*answerGap
+	patience := max(sched.Doubled(leastPatience, l.broken, Lease), 2*l.trip) + time.Duration(len(l.asked)-1)*answerGap
+	if !l.answered {
+		bytes := (len(l.poll.padded) - leastAbout) * claim.AddressSize * min(len(l.poll.lines), opensAtOnce)
+		patience += time.Duration(bytes/slowestLine) * time.Second
+	}
+	return patience
 }
 
 func (l *line) take(record []byte) {
@@ -127,6 +136,7 @@ func (l *line) take(record []byte) {
 	if l.unsent = nil; len(l.asked) > 0 { // the door has yet to get all addresses
 		return
 	}
+	l.answered = true
 	if _, ok := fixed.Cut(record, &a); !ok || a.Digest != l.poll.own() {
 		l.retryAt = now + sched.Doubled(againAfter, l.disagreed/2, Lease)
 		l.disagreed++
@@ -142,5 +152,5 @@ func (l *line) hangUp() {
 	if l.channel != nil {
 		l.channel.End.Close()
 	}
-	l.channel, l.asked, l.unsent = nil, nil, nil
+	l.channel, l.asked, l.unsent, l.answered = nil, nil, nil, false
 }

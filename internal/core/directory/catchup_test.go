@@ -366,3 +366,14 @@ func TestNewsComesFromAFriendThatIsCatchingUp(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterThatRejoinsDoesNotWaitForAFriendsAbsentFriend(t *testing.T) {
+	m := newMesh(t, 1)
+	r, _, _ := staleAndInformed(m)
+	woken := m.add(filled(500))
+	m.befriend(woken, nil, step)
+	m.join(r, woken, step)
+	r.Rejoin()
+	m.flush(r)
+	m.within(3*time.Second, "it catches up", r.CaughtUp)
+}

@@ -253,3 +253,15 @@ func TestAPauseShowsOnTunnelsThatSaveTraffic(t *testing.T) {
 	}
 	knownbug.Expect(t, "unnoticed-pause-stretches-a-lease", breach)
 }
+
+func TestAFollowerWithManyLinksGetsItsLeaseOnANarrowLine(t *testing.T) {
+	long.Test(t)
+	c := newCourt(t, 8, 7, func(m *nodemesh.Mesh) { m.Routers[4].ByteTime = 125 * time.Microsecond }) // 64 kbit/s
+	for range 400 {
+		secret := c.Secret()
+		c.question.About = append(c.question.About, claim.Address(secret[:]))
+	}
+	if c.leased(15*time.Second, nil); c.leased(20*time.Second, nil) < 1 {
+		t.Error("it lacks one")
+	}
+}
