@@ -3,6 +3,8 @@ package holders
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -378,4 +380,36 @@ func TestNoRevocationCountsAgainstAFollowerThatItsMemberHasHadServe(t *testing.T
 			t.Error("it does not count as warned, although it has been met since")
 		}
 	})
+}
+
+// stallingReader takes the start of an answer, and the rest only after something has happened.
+type stallingReader struct {
+	*httptest.ResponseRecorder
+	meanwhile func()
+}
+
+func (r stallingReader) Write(p []byte) (int, error) {
+	if r.Body.Len() == 0 {
+		r.meanwhile()
+	}
+	return r.ResponseRecorder.Write(p)
+}
+
+func TestAnAnswerEndsWithItsFollowersLease(t *testing.T) {
+	var breach error
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		large := strings.Repeat("film", 1<<18)
+		first.put(large)
+		second.serves(large)
+		reader := stallingReader{httptest.NewRecorder(), func() {
+			first.stop()
+			second.unanswered.Store(true)
+			time.Sleep(time.Minute)
+		}}
+		if second.files.ServeHTTP(reader, httptest.NewRequest(http.MethodGet, "/a.txt", nil)); reader.Body.Len() == len(large) {
+			breach = fmt.Errorf("all %d bytes arrive", len(large))
+		}
+	})
+	knownbug.Expect(t, "removed-link-goes-on-downloading", breach)
 }
