@@ -265,3 +265,14 @@ func TestAFollowerWithManyLinksGetsItsLeaseOnANarrowLine(t *testing.T) {
 		t.Error("it lacks one")
 	}
 }
+
+func TestManyLinksDoNotDelayALease(t *testing.T) {
+	long.Test(t)
+	c := newCourt(t, 8, 7, func(m *nodemesh.Mesh) { m.Routers[4].ByteTime = 125 * time.Microsecond })
+	c.question.About = make([]claim.Address, 4000)
+	var breach error
+	if c.leased(15*time.Second, nil) == 0 {
+		breach = fmt.Errorf("with %d addresses, it has none within 15 s", len(c.question.About))
+	}
+	knownbug.Expect(t, "many-links-keep-a-slow-router-from-serving", breach)
+}
