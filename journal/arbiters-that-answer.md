@@ -42,7 +42,7 @@ That counts both directions with IPv6 headers, less an idle period of the same l
   The guard learns the list of arbiters, and when its guest is apart from the other holder. Visitors cause no question, unless one is the first on a new leg. All this is from reading, since the simulator has no followers.
 
 Leak study B was repeated with this change and [the new catch-ups](catching-up-again.md). Observers named 5.05% of owners by fetching, or 6.34% with the leg's width, and 3.85% of readers, and linked 11.39% of blocks. [0.7.0 had](leaks-0.7.md) 5.1%, 6.3%, 3.9% and 11.4%.
-In the simulator's `islands-600`, no page failed between joined routers, and the slowest 1% of those in the 15 s after the heal took 4.8 s. Study O was stopped unfinished.
+In the simulator's `islands-600`, no route looped, no page failed between joined routers, and the slowest 1% of those in the 15 s after the heal took 4.8 s. Study O was stopped unfinished.
 Beside six routers of 0.7.0, two of this release kept a site in step. Each then waited for the other when that was off, and said why, and `wick confirm` let the first go on.
 
 ## Wrong guesses
