@@ -15,7 +15,7 @@ The audit's plans `followers` and `upgrade-followers` broke the check **served**
 
 ## Every run
 
-All had seed 9, and shared six cores with tests or another run. Routers waited 0.9 to 5.4 times as long for a processor as they ran, so lateness was often excused.
+One more run was stopped by hand as it began. All but that of `disks` had seed 9, and shared six cores with tests or another run. Routers waited 0.9 to 5.4 times as long for a processor as they ran, so lateness was often excused.
 
 | Build | Plan | Passed | Failures |
 | --- | --- | --- | --- |
@@ -25,8 +25,8 @@ All had seed 9, and shared six cores with tests or another run. Routers waited 0
 | With [whole editions](../whole-editions.md) and arbiters that answer, both unfinished | `followers` | 1 of 3 | The 502. Then 18 refusals after a lapse of leases, and one broken download |
 | The same | `upgrade-followers` | 1 of 1 | |
 | With the mend for the 502, and most of that for lapses | `followers` | 1 of 1 | |
-| With all of these | `followers` | 1 of 1 | |
-| The same | `upgrade-followers` | 1 of 1 | 16 refusals by a follower that was stopped as 0.6.0 were named as [that open bug](restarted-follower-refuses-an-edit.md) |
+| With all of these | `followers` | 2 of 2 | |
+| The same | `upgrade-followers` | 2 of 2 | 16 and 25 refusals by a follower that was stopped as 0.6.0 were named as [that open bug](restarted-follower-refuses-an-edit.md) |
 | The same | `upgrade-first`, `disks` | 1 of 1 each | |
 
 **What is left.** So few runs do not show that the plans are steady. The broken download was from a program, lasted through a retirement on starved routers, and was not traced.

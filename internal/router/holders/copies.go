@@ -84,7 +84,7 @@ func (s *Site) keepCopy(ctx context.Context, c *folderCopy) {
 		c.Sources(s.Sources(c.id.Port))
 		// A copy takes its first goal only once the first holder has judged what this router has brought.
 		if v.HasScanned(c.id) && (last.goal != nil || !v.Foreign || v.WithFirst() == nil) {
-			offered := v.Offered().Edition()
+			offered := v.AsFollower().Followed()
 			c.Follow(offered, replica.FolderAt(c.id.Port), v.Adopted...)
 			c.Stage(v.AsFollower().Later())
 			s.keeper.Note(c.Copy, s.sight(c, word, v, touch))

@@ -324,7 +324,7 @@ func (s *Site) awaitOffered(ctx context.Context) (offered bool) {
 	changes := s.view().Edition().Latest()
 	s.await(ctx, replica.Regroup, func() bool {
 		v := s.view()
-		offered = v.Offered().Edition().Covers(changes...)
+		offered = v.AsFollower().Followed().Covers(changes...)
 		return offered || v.WithFirst() == nil
 	})
 	return offered

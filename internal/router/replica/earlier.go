@@ -26,7 +26,7 @@ type past struct {
 }
 
 // Offered returns the holder from whose edition readers are answered, at every path. Each entry must also be Showable.
-// On a follower it never goes back, and its copies follow it. It must not be changed.
+// It must not be changed.
 func (s *State) Offered() *edition.Holder {
 	if f := s.AsFollower(); len(s.pasts) > 0 && f.mayShowEarlier() {
 		return &s.pasts[0].holder
@@ -34,9 +34,12 @@ func (s *State) Offered() *edition.Holder {
 	return &s.Holder
 }
 
-// Later returns the editions that come after the Offered one, the earliest first.
+// Followed returns the edition that its copies are to have. That is the Offered one, unless it has yet to learn whether it may go on showing that.
+func (s Follower) Followed() edition.Edition { return s.editionAt(0) }
+
+// Later returns the editions that come after the Followed one, the earliest first.
 func (s Follower) Later() (later []edition.Edition) {
-	for i := 1; i <= len(s.pasts) && s.mayShowEarlier(); i++ {
+	for i := 1; i <= len(s.pasts); i++ {
 		later = append(later, s.editionAt(i))
 	}
 	return later
@@ -66,9 +69,15 @@ func (s Follower) editionAt(i int) edition.Edition {
 func (s Follower) ShowsFrom() edition.Vector { return s.editionAt(0).Vector() }
 
 // mayShowEarlier reports whether no other holder takes this one to be stopped, by the signpost or by a notice.
-func (s Follower) mayShowEarlier() bool {
-	heedsNotice := s.Abreast != s.signpostID && s.isOutran(s.signpostID)
-	return s.Serving() && !s.Behind() && !s.ServesUnacknowledged() && !heedsNotice
+func (s Follower) mayShowEarlier() bool { return !s.isStopped() && !s.ServesUnacknowledged() }
+
+// mayKeepEarlier also holds while the first holder may yet answer its acknowledgement of a signpost. Changed paths wait meanwhile.
+func (s Follower) mayKeepEarlier() bool {
+	return s.mayShowEarlier() || !s.isStopped() && s.Fresh(s.WithFirst())
+}
+
+func (s Follower) isStopped() bool {
+	return !s.Serving() || s.Behind() || s.Abreast != s.signpostID && s.isOutran(s.signpostID)
 }
 
 // noteMerge follows each merge. A follower goes on showing only what it has shown up to then.
@@ -122,7 +131,7 @@ func (s Follower) keepMoving() {
 	}
 	s.forgetHeld()
 	next := len(s.pasts)
-	mayStay := s.mayShowEarlier() && !slices.ContainsFunc(s.World.Copies(), func(c Copy) bool { return c.Ahead }) // a copy may have gone on before a crash
+	mayStay := s.mayKeepEarlier() && !slices.ContainsFunc(s.World.Copies(), func(c Copy) bool { return c.Ahead }) // a copy may have gone on before a crash
 	for mayStay && next > 0 && !s.isHeld(next) && !s.isOverdue(next-1) {
 		next--
 	}

@@ -16,6 +16,9 @@ func (s *State) Showable() edition.Vector {
 		return s.shown
 	}
 	changes := s.showing().Within(s.Saved.startsFrom().With(s.elsewhere...)) // or a crash would bring back what those changes have replaced
+	if len(s.pasts) > 0 {
+		changes = changes.Within(s.AsFollower().ShowsFrom())
+	}
 	if s.AsFollower().HidesUnstored() {
 		return changes.Within(s.Lasting)
 	}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // The rules for imports cannot see these.
@@ -52,5 +53,45 @@ func TestAFollowerThatDoesNotServeIsNotInStep(t *testing.T) {
 	m.Told = new(*m.Told)
 	if m.Told.Serving = false; first.HasAll(&m) {
 		t.Error("one that has all files is in step, although it serves nobody")
+	}
+}
+
+// amidAnEdit returns a follower that has merged an edit whose bytes it lacks, and its state from before that.
+func amidAnEdit(t *testing.T) (now Follower, before State) {
+	w := newWorld(1)
+	r := w.routers[1]
+	r.faults[slowCopy], before = true, r.s
+	w.say(0, true)
+	if w.run(2*time.Second, nil); len(r.s.pasts) != 1 {
+		t.Fatalf("it has %d earlier editions", len(r.s.pasts))
+	}
+	return r.s.AsFollower(), before
+}
+
+func TestAFollowerWithoutALeaseKeepsNoEditionFromBeforeAMerge(t *testing.T) {
+	for _, leased := range []bool{true, false} {
+		f, before := amidAnEdit(t)
+		if f.pasts = nil; !leased {
+			before.lease = lease{}
+		}
+		if f.noteMerge(before.AsFollower(), nil); (len(f.pasts) > 0) != leased {
+			t.Errorf("with a lease: %v, it keeps %d", leased, len(f.pasts))
+		}
+	}
+}
+
+func TestASignpostThatOutrunsItsAcknowledgementOnlyPausesAnEarlierEdition(t *testing.T) {
+	f, _ := amidAnEdit(t)
+	earlier, _ := f.Shows(pathOf(0))
+	trusted, _ := f.Trusted()
+	f.Distrust()
+	f.Vouch()
+	f.keepMoving()
+	if got, shown := f.Shows(pathOf(0)); shown {
+		t.Errorf("it shows %v, although the first holder may take it to be stopped", got)
+	}
+	f.Trust(trusted)
+	if got, shown := f.Shows(pathOf(0)); !shown || got != earlier {
+		t.Errorf("once it is acknowledged, it shows %v: %v", got, shown)
 	}
 }
