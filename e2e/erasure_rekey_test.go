@@ -99,6 +99,12 @@ func TestWhatBecomesOfAnErasureWhenItsSecondRouterIsShutOff(t *testing.T) {
 			d.run(d.first, "confirm", "essays") // the old disk waits for the second router that this has shut off
 			d.rejoin()
 		}, false},
+		"retired, unpublished and rekeyed with all": {func(d *withdrawal) {
+			d.retire()
+			d.run(d.first, "unpublish", "essays")
+			d.run(d.first, "claim", "other")
+			d.says(d.first, 0, "cancels 1 erasure", "rekey", "--all")
+		}, false},
 		"retired and invited again": {func(d *withdrawal) { d.retire(); d.rejoin() }, true},
 		"retired and cancelled":     {func(d *withdrawal) { d.retire(); d.run(d.first, "history", "erase", "essays", "lamps.txt", "--cancel") }, false},
 		"retired and rekeyed":       {func(d *withdrawal) { d.retire(); d.run(d.first, "rekey", "essays") }, false},

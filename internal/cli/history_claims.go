@@ -23,13 +23,10 @@ func (c *claiming) stopErasures(ctx context.Context, blocks []home.Block) error 
 	if !c.Rekey || c.Retiring != "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, followerWait)
+	ctx, cancel := context.WithTimeout(ctx, followerWait+time.Duration(len(blocks))*time.Second)
 	defer cancel()
 	var stopped []string
 	for _, b := range blocks {
-		if !slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return s.Folder != "" }) && len(blocks) > 1 {
-			continue // so that hundreds of other sites take no time
-		}
 		book, begun, standing := c.keeperAt(b.Address.Host(), ""), []string{}, 0
 		orders, _ := history.Orders(ctx, book) // without the router, the copies still stop their own
 		for _, o := range orders {
