@@ -104,6 +104,9 @@ func TestAReadingDuringAFollowersSearchIsOwedUnlessTheNewsCrossesBeforeThatServe
 				{At: c.comesOver, Kind: record.Cut, Router: 1, Friend: 2}, {At: c.comesOver + 1, Kind: record.Mend, Router: 2, Friend: 3},
 			},
 		})
+		if c.comesOver > 27*s && !h.someHolderStays(host, 3, 23*s, 24*s) {
+			t.Errorf("%s: a reading that ends before the news crosses is not owed", what)
+		}
 		if got := h.someHolderStays(host, 3, 23*s, 60*s); got != c.owed {
 			t.Errorf("%s: owed is %v", what, got)
 		}

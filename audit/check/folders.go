@@ -318,14 +318,14 @@ func (h *history) lacks(file copiedFile, versions []version, stood, at record.Ti
 // someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.
 func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
 	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
-		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.stoppedAsItReturned(holder, host, from) && !h.hasOldFolder(holder, host, from, until) &&
+		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.stoppedAsItReturned(holder, host, from, until) && !h.hasOldFolder(holder, host, from, until) &&
 			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
 	})
 }
 
 // stoppedAsItReturned reports whether a follower had just returned at some time, and the news of a missed edit
 // crossed a split to it before it first opened a file. It must then stop, and so cannot answer those who came during its search.
-func (h *history) stoppedAsItReturned(follower int, host string, at record.Time) bool {
+func (h *history) stoppedAsItReturned(follower int, host string, at, until record.Time) bool {
 	s, returned := h.lastAbsence(follower, at)
 	serves := s.until + firstAnswerLimit
 	for _, g := range h.Glimpses {
@@ -333,7 +333,7 @@ func (h *history) stoppedAsItReturned(follower int, host string, at record.Time)
 			serves = min(serves, g.Until)
 		}
 	}
-	_, crossed := h.newsCrossed(h.holdings[host][0].Router, follower, serves)
+	_, crossed := h.newsCrossed(h.holdings[host][0].Router, follower, min(serves, until))
 	return returned && at <= serves && crossed && h.missedAnEdit(follower, host, "", serves)
 }
 
