@@ -136,6 +136,8 @@ func linkRemoveCommand(a *app) *cobra.Command {
 				a.sayf("Revoked here, but a second router of %s may still accept the link.", block.Name)
 			case a.unsaved != nil:
 				a.sayf("Revoked here, but the mesh has not been told yet, so any other router that serves %s accepts the link.", block.Name)
+			case a.onlyFollows(block):
+				a.sayf("Revoked here. This is a second router, so it cannot tell when the other routers of %s have heard.", block.Name)
 			default:
 				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
 			}

@@ -64,3 +64,8 @@ func describeUnwarned(holders []control.Holder) string {
 		return fmt.Sprintf("%s is away. %s.", h.Name, h.Obstacle.Explain(h.Name))
 	}), "\n")
 }
+
+func (a *app) onlyFollows(site *home.Block) bool {
+	state, err := a.state()
+	return err == nil && state.Following(site.Address) != nil
+}
