@@ -265,6 +265,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Full size and the baseline, in 0.1](full-size-0.1.md) | A record of 0.1 |
 | [0.2 at full size](full-size-0.2.md) | A record of 0.2 |
 | [0.3 at full size](full-size-0.3.md) | A record of 0.3 |
+| [Changed checks since 0.7.0](changed-checks.md) | A record |
 | [Timing 0.3 beside earlier releases](beside-earlier-releases.md) | A record of 0.3 |
 | [Limits that break no promise](limits.md) | In use |
 | [The runs before 0.4.0](release-0.4.md) | A record of 0.4 |

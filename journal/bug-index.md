@@ -28,17 +28,24 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md) | open | availability | 3 |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | open | availability | 3 |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | open | checks | 3 |
+| [audit-excuses](bugs/audit-excuses.md) | not shown | checks | 2 |
 | [every-event-test-is-unsteady](bugs/every-event-test-is-unsteady.md) | not shown | checks | 2 |
+| [more-unsteady-tests](bugs/more-unsteady-tests.md) | not shown | checks | 2 |
+| [seeded-tests-tip](bugs/seeded-tests-tip.md) | not shown | checks | 2 |
+| [weaker-tests](bugs/weaker-tests.md) | not shown | checks | 2 |
 | [whole-failed-once](bugs/whole-failed-once.md) | not shown | checks | 2 |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | not shown | checks | 3 |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | not shown | checks | 3 |
 | [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | not shown | checks | 3 |
+| [refused-audits-untraced](bugs/refused-audits-untraced.md) | not shown | checks | 3 |
 | [audit-wants-a-reset-after-the-return](bugs/audit-wants-a-reset-after-the-return.md) | fixed | checks | 1 |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | fixed | checks | 2 |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | fixed | checks | 2 |
+| [audit-owes-a-reading-to-a-stopped-follower](bugs/audit-owes-a-reading-to-a-stopped-follower.md) | fixed | checks | 2 |
 | [audit-takes-a-later-deletion-for-a-copy](bugs/audit-takes-a-later-deletion-for-a-copy.md) | fixed | checks | 2 |
 | [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | fixed | checks | 2 |
 | [dropper-test-allows-failures](bugs/dropper-test-allows-failures.md) | fixed | checks | 2 |
+| [joins-in-two-tests-crash-them-all](bugs/joins-in-two-tests-crash-them-all.md) | fixed | checks | 2 |
 | [promises-were-narrowed](bugs/promises-were-narrowed.md) | fixed | checks | 2 |
 | [short-plan-is-unsteady](bugs/short-plan-is-unsteady.md) | fixed | checks | 2 |
 | [audit-counts-a-stopping-friend-as-gone](bugs/audit-counts-a-stopping-friend-as-gone.md) | fixed | checks | 3 |
@@ -59,7 +66,10 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | --- | --- | --- | --- |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | open | availability | 3 |
 | [full-follower-waits-for-consent](bugs/full-follower-waits-for-consent.md) | open | availability | 3 |
+| [regained-erasure-spares-some-versions](bugs/regained-erasure-spares-some-versions.md) | not shown | exposure | 2 |
+| [bins-stay-readable](bugs/bins-stay-readable.md) | not shown | exposure | 3 |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | fixed | lost data | 1 |
+| [erasure-hands-a-text-to-a-doomed-name](bugs/erasure-hands-a-text-to-a-doomed-name.md) | fixed | lost data | 1 |
 | [erasure-takes-a-later-accident](bugs/erasure-takes-a-later-accident.md) | fixed | lost data | 1 |
 | [erasure-takes-a-text-that-it-says-stays](bugs/erasure-takes-a-text-that-it-says-stays.md) | fixed | lost data | 1 |
 | [erasure-takes-another-file](bugs/erasure-takes-another-file.md) | fixed | lost data | 1 |
@@ -81,6 +91,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [full-disk-empties-the-bin](bugs/full-disk-empties-the-bin.md) | fixed | lost data | 2 |
 | [lone-loss-passes-for-a-change](bugs/lone-loss-passes-for-a-change.md) | fixed | lost data | 2 |
 | [old-disk-revives-a-cancelled-erasure](bugs/old-disk-revives-a-cancelled-erasure.md) | fixed | lost data | 2 |
+| [rekey-all-leaves-an-erasure](bugs/rekey-all-leaves-an-erasure.md) | fixed | lost data | 2 |
+| [retired-routers-erasure-cannot-be-stopped](bugs/retired-routers-erasure-cannot-be-stopped.md) | fixed | lost data | 2 |
 | [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | fixed | lost data | 3 |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | fixed | lost data | 3 |
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | fixed | lost data | 3 |
@@ -88,9 +100,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | fixed | exposure | 1 |
 | [erasure-misses-a-file-that-is-saved-twice](bugs/erasure-misses-a-file-that-is-saved-twice.md) | fixed | exposure | 1 |
 | [erasure-skips-an-unplugged-disk](bugs/erasure-skips-an-unplugged-disk.md) | fixed | exposure | 1 |
+| [reinvited-router-drops-its-erasures](bugs/reinvited-router-drops-its-erasures.md) | fixed | exposure | 1 |
 | [repeated-erasure-misses-some-versions](bugs/repeated-erasure-misses-some-versions.md) | fixed | exposure | 1 |
 | [reused-copy-gives-away-another-history](bugs/reused-copy-gives-away-another-history.md) | fixed | exposure | 1 |
 | [cancel-hits-another-folders-erasure](bugs/cancel-hits-another-folders-erasure.md) | fixed | exposure | 2 |
+| [erasing-now-leaves-a-staged-version](bugs/erasing-now-leaves-a-staged-version.md) | fixed | exposure | 2 |
 | [erasure-misses-a-folders-former-copy](bugs/erasure-misses-a-folders-former-copy.md) | fixed | exposure | 2 |
 | [erasure-misses-an-edit-before-a-move](bugs/erasure-misses-an-edit-before-a-move.md) | fixed | exposure | 2 |
 | [erasure-misses-an-heirs-other-bin](bugs/erasure-misses-an-heirs-other-bin.md) | fixed | exposure | 2 |
@@ -100,7 +114,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [full-disk-erasure-leaves-the-text](bugs/full-disk-erasure-leaves-the-text.md) | fixed | exposure | 2 |
 | [killed-follower-disowns-withdrawn-files](bugs/killed-follower-disowns-withdrawn-files.md) | fixed | exposure | 2 |
 | [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | fixed | exposure | 2 |
+| [old-first-router-drops-an-undelivered-erasure](bugs/old-first-router-drops-an-undelivered-erasure.md) | fixed | exposure | 2 |
 | [one-members-cancel-stops-all-erasures](bugs/one-members-cancel-stops-all-erasures.md) | fixed | exposure | 2 |
+| [rekey-drops-an-undelivered-erasure](bugs/rekey-drops-an-undelivered-erasure.md) | fixed | exposure | 2 |
 | [repeated-erasure-misses-a-moved-folder](bugs/repeated-erasure-misses-a-moved-folder.md) | fixed | exposure | 2 |
 | [republishing-spares-an-erased-text](bugs/republishing-spares-an-erased-text.md) | fixed | exposure | 2 |
 | [retirement-cancels-an-erasure](bugs/retirement-cancels-an-erasure.md) | fixed | exposure | 2 |
@@ -143,12 +159,16 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [shrunk-file-stays-in-doubt](bugs/shrunk-file-stays-in-doubt.md) | fixed | wrong answer | 1 |
 | [upgrade-hides-a-gap-in-history](bugs/upgrade-hides-a-gap-in-history.md) | fixed | wrong answer | 1 |
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | fixed | wrong answer | 1 |
+| [feed-entries-go-astray-2](bugs/feed-entries-go-astray-2.md) | fixed | wrong answer | 2 |
 | [feed-entries-go-astray](bugs/feed-entries-go-astray.md) | fixed | wrong answer | 2 |
 | [feed-titles-are-misread](bugs/feed-titles-are-misread.md) | fixed | wrong answer | 2 |
 | [history-misdated](bugs/history-misdated.md) | fixed | wrong answer | 2 |
+| [refused-erasure-happens](bugs/refused-erasure-happens.md) | fixed | wrong answer | 2 |
+| [unread-ledger-restores-part-of-a-site](bugs/unread-ledger-restores-part-of-a-site.md) | fixed | wrong answer | 2 |
 | [wrong-clock-misdates-history](bugs/wrong-clock-misdates-history.md) | fixed | wrong answer | 2 |
 | [erasure-is-not-kept-for-the-only-keeper](bugs/erasure-is-not-kept-for-the-only-keeper.md) | fixed | wrong answer | 3 |
 | [erasure-leaves-what-a-moved-folder-had](bugs/erasure-leaves-what-a-moved-folder-had.md) | fixed | wrong answer | 3 |
+| [feed-behind-a-forwarding-page-is-missed](bugs/feed-behind-a-forwarding-page-is-missed.md) | fixed | wrong answer | 3 |
 | [followed-site-in-old-encoding](bugs/followed-site-in-old-encoding.md) | fixed | wrong answer | 3 |
 | [history-is-seconds-off](bugs/history-is-seconds-off.md) | fixed | wrong answer | 3 |
 | [mending-replaces-links](bugs/mending-replaces-links.md) | fixed | wrong answer | 3 |
@@ -156,6 +176,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | fixed | wrong answer | 3 |
 | [mirror-leaves-old-disk-with-deleted-page](bugs/mirror-leaves-old-disk-with-deleted-page.md) | fixed | wrong answer | 3 |
 | [mirroring-a-part-wipes-the-record](bugs/mirroring-a-part-wipes-the-record.md) | fixed | wrong answer | 3 |
+| [nested-item-splits-a-feeds-entry](bugs/nested-item-splits-a-feeds-entry.md) | fixed | wrong answer | 3 |
+| [feed-fills-the-readers-memory](bugs/feed-fills-the-readers-memory.md) | fixed | crash or hang | 2 |
 | [clock-off-by-seconds-wipes-the-evidence](bugs/clock-off-by-seconds-wipes-the-evidence.md) | fixed | availability | 2 |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | fixed | availability | 2 |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | fixed | availability | 2 |
@@ -167,13 +189,19 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [restores-at-once-fail](bugs/restores-at-once-fail.md) | fixed | availability | 3 |
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | fixed | availability | 3 |
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | fixed | availability | 3 |
+| [mirror-stops-after-a-recovery](bugs/mirror-stops-after-a-recovery.md) | closed | availability | 3 |
 
 ## Inboxes
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [inbox-form-checks-nothing](bugs/inbox-form-checks-nothing.md) | open | exposure | 2 |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | open | exposure | 3 |
+| [send-after-a-week-makes-a-second-copy](bugs/send-after-a-week-makes-a-second-copy.md) | open | wrong answer | 3 |
+| [hung-disk-stops-an-inbox-on-another](bugs/hung-disk-stops-an-inbox-on-another.md) | open | availability | 3 |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | open | availability | 3 |
+| [second-router-can-drop-deliveries](bugs/second-router-can-drop-deliveries.md) | not shown | lost data | 3 |
+| [large-inbox-is-slow](bugs/large-inbox-is-slow.md) | not shown | availability | 3 |
 | [cancel-misreads-a-local-path](bugs/cancel-misreads-a-local-path.md) | fixed | lost data | 1 |
 | [cancel-misses-an-order-from-before-a-move](bugs/cancel-misses-an-order-from-before-a-move.md) | fixed | lost data | 1 |
 | [cancel-misses-an-unpublished-folder](bugs/cancel-misses-an-unpublished-folder.md) | fixed | lost data | 1 |
@@ -181,9 +209,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [lower-limit-strands-retired-deliveries](bugs/lower-limit-strands-retired-deliveries.md) | fixed | lost data | 1 |
 | [moved-inbox-strands-retired-deliveries](bugs/moved-inbox-strands-retired-deliveries.md) | fixed | lost data | 1 |
 | [other-inbox-spends-kept-deliveries](bugs/other-inbox-spends-kept-deliveries.md) | fixed | lost data | 1 |
+| [restored-inbox-misses-deliveries](bugs/restored-inbox-misses-deliveries.md) | fixed | lost data | 1 |
 | [unlisting-strands-deliveries](bugs/unlisting-strands-deliveries.md) | fixed | lost data | 1 |
 | [cancel-misses-an-order-that-is-yet-to-be-taken](bugs/cancel-misses-an-order-that-is-yet-to-be-taken.md) | fixed | lost data | 2 |
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | fixed | lost data | 2 |
+| [packaged-inbox-delivers-into-the-trash](bugs/packaged-inbox-delivers-into-the-trash.md) | fixed | lost data | 2 |
+| [cancelled-file-goes-on-being-sent](bugs/cancelled-file-goes-on-being-sent.md) | fixed | exposure | 1 |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | fixed | exposure | 1 |
 | [page-keeps-a-name-in-another-spelling](bugs/page-keeps-a-name-in-another-spelling.md) | fixed | exposure | 1 |
 | [page-keeps-a-short-name](bugs/page-keeps-a-short-name.md) | fixed | exposure | 1 |
@@ -221,15 +252,19 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | open | exposure | 2 |
+| [removed-link-goes-on-downloading](bugs/removed-link-goes-on-downloading.md) | open | exposure | 3 |
+| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | open | wrong answer | 1 |
+| [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | open | wrong answer | 2 |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | open | availability | 2 |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | open | availability | 3 |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | open | availability | 3 |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | open | availability | 3 |
-| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | limit | wrong answer | 1 |
-| [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | limit | wrong answer | 2 |
+| [stale-follower-closed-unexplained](bugs/stale-follower-closed-unexplained.md) | not shown | wrong answer | 3 |
+| [lone-follower-needs-confirm](bugs/lone-follower-needs-confirm.md) | not shown | availability | 2 |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
 | [one-reader-stalls-as-a-follower-pauses](bugs/one-reader-stalls-as-a-follower-pauses.md) | not shown | availability | 3 |
+| [confirm-also-erases](bugs/confirm-also-erases.md) | fixed | lost data | 1 |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | fixed | lost data | 1 |
 | [leap-lets-follower-set-mirror-back](bugs/leap-lets-follower-set-mirror-back.md) | fixed | lost data | 1 |
 | [mending-by-another-path-wipes-follower](bugs/mending-by-another-path-wipes-follower.md) | fixed | lost data | 1 |
@@ -241,7 +276,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | fixed | lost data | 2 |
 | [erasure-misses-a-file-that-is-being-hashed](bugs/erasure-misses-a-file-that-is-being-hashed.md) | fixed | exposure | 1 |
 | [erasure-outruns-a-slow-scan](bugs/erasure-outruns-a-slow-scan.md) | fixed | exposure | 1 |
+| [link-remove-leaves-a-second-router-unwarned](bugs/link-remove-leaves-a-second-router-unwarned.md) | fixed | exposure | 1 |
 | [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | fixed | exposure | 1 |
+| [confirmed-router-honours-a-removed-link](bugs/confirmed-router-honours-a-removed-link.md) | fixed | exposure | 2 |
 | [first-follower-learns-deleted-names](bugs/first-follower-learns-deleted-names.md) | fixed | exposure | 2 |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | fixed | exposure | 2 |
 | [log-names-edition](bugs/log-names-edition.md) | fixed | exposure | 2 |
@@ -258,17 +295,22 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [full-disk-passes-for-old-disk](bugs/full-disk-passes-for-old-disk.md) | fixed | wrong answer | 1 |
 | [full-follower-forgets-the-floor](bugs/full-follower-forgets-the-floor.md) | fixed | wrong answer | 1 |
 | [full-follower-stays-stale](bugs/full-follower-stays-stale.md) | fixed | wrong answer | 1 |
+| [healed-split-serves-before-the-news](bugs/healed-split-serves-before-the-news.md) | fixed | wrong answer | 1 |
 | [hung-disk-splits-holders](bugs/hung-disk-splits-holders.md) | fixed | wrong answer | 1 |
 | [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | fixed | wrong answer | 1 |
+| [in-step-is-not-serving](bugs/in-step-is-not-serving.md) | fixed | wrong answer | 1 |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | fixed | wrong answer | 1 |
 | [lagging-follower-lifts-another-over-the-floor](bugs/lagging-follower-lifts-another-over-the-floor.md) | fixed | wrong answer | 1 |
+| [list-names-a-lost-edit](bugs/list-names-a-lost-edit.md) | fixed | wrong answer | 1 |
 | [lone-follower-ignores-newer-one](bugs/lone-follower-ignores-newer-one.md) | fixed | wrong answer | 1 |
 | [lost-disk-repeats-a-stale-list](bugs/lost-disk-repeats-a-stale-list.md) | fixed | wrong answer | 1 |
 | [mirror-back-before-meeting](bugs/mirror-back-before-meeting.md) | fixed | wrong answer | 1 |
 | [mirror-is-up-to-date-on-a-followers-word](bugs/mirror-is-up-to-date-on-a-followers-word.md) | fixed | wrong answer | 1 |
 | [new-follower-confirms-an-old-disk](bugs/new-follower-confirms-an-old-disk.md) | fixed | wrong answer | 1 |
+| [new-page-comes-with-old-parts](bugs/new-page-comes-with-old-parts.md) | fixed | wrong answer | 1 |
 | [old-disk-from-before-invitation-serves-old-files](bugs/old-disk-from-before-invitation-serves-old-files.md) | fixed | wrong answer | 1 |
 | [old-first-holder-serves-after-20s](bugs/old-first-holder-serves-after-20s.md) | fixed | wrong answer | 1 |
+| [paused-machine-does-not-catch-up](bugs/paused-machine-does-not-catch-up.md) | fixed | wrong answer | 1 |
 | [replaced-router-confirms-main-revocation](bugs/replaced-router-confirms-main-revocation.md) | fixed | wrong answer | 1 |
 | [restart-doubts-edits-of-a-lone-site](bugs/restart-doubts-edits-of-a-lone-site.md) | fixed | wrong answer | 1 |
 | [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | fixed | wrong answer | 1 |
@@ -276,6 +318,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [retiring-one-of-two-confirms-an-old-disk](bugs/retiring-one-of-two-confirms-an-old-disk.md) | fixed | wrong answer | 1 |
 | [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | fixed | wrong answer | 1 |
 | [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | fixed | wrong answer | 1 |
+| [returning-friend-holds-back-the-news](bugs/returning-friend-holds-back-the-news.md) | fixed | wrong answer | 1 |
 | [second-routers-publish-to-each-other](bugs/second-routers-publish-to-each-other.md) | fixed | wrong answer | 1 |
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | fixed | wrong answer | 1 |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | fixed | wrong answer | 1 |
@@ -364,6 +407,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | fixed | availability | 3 |
 | [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | fixed | availability | 3 |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | fixed | availability | 3 |
+| [many-followers-wait-for-each-mark](bugs/many-followers-wait-for-each-mark.md) | fixed | availability | 3 |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | fixed | availability | 3 |
 | [old-disk-takes-followers-files-down](bugs/old-disk-takes-followers-files-down.md) | fixed | availability | 3 |
 | [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | fixed | availability | 3 |
@@ -381,6 +425,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [upgraded-holder-leaves-readers-waiting](bugs/upgraded-holder-leaves-readers-waiting.md) | fixed | availability | 3 |
 | [vouched-follower-stops-for-good](bugs/vouched-follower-stops-for-good.md) | fixed | availability | 3 |
 | [waits-for-a-lost-edit-add-up](bugs/waits-for-a-lost-edit-add-up.md) | fixed | availability | 3 |
+| [followers-plans-fail-ci](bugs/followers-plans-fail-ci.md) | fixed | checks | 1 |
+| [many-followers-untried](bugs/many-followers-untried.md) | fixed | checks | 2 |
 | [test-judges-the-moment-of-vouching](bugs/test-judges-the-moment-of-vouching.md) | fixed | checks | 3 |
 | [follower-43s-stale](bugs/follower-43s-stale.md) | closed | wrong answer | 2 |
 
@@ -393,7 +439,19 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [slow-witnesses-fail-a-rekey](bugs/slow-witnesses-fail-a-rekey.md) | open | availability | 3 |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | limit | exposure | 2 |
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | limit | wrong answer | 3 |
+| [old-disk-boxes-for-a-lost-phrase](bugs/old-disk-boxes-for-a-lost-phrase.md) | not shown | lost data | 3 |
+| [full-btrfs-may-block-revoking](bugs/full-btrfs-may-block-revoking.md) | not shown | exposure | 2 |
+| [keys-stay-on-the-router](bugs/keys-stay-on-the-router.md) | not shown | exposure | 2 |
+| [phrase-stays-in-the-terminal](bugs/phrase-stays-in-the-terminal.md) | not shown | exposure | 2 |
+| [earlier-sealed-versions-need-the-key](bugs/earlier-sealed-versions-need-the-key.md) | not shown | exposure | 3 |
+| [seizure-promise-narrowed](bugs/seizure-promise-narrowed.md) | not shown | exposure | 3 |
+| [backup-has-an-unposted-claim](bugs/backup-has-an-unposted-claim.md) | not shown | wrong answer | 2 |
+| [memory-snapshot-passes-unnoticed](bugs/memory-snapshot-passes-unnoticed.md) | not shown | wrong answer | 2 |
+| [old-disk-remainders](bugs/old-disk-remainders.md) | not shown | wrong answer | 2 |
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | not shown | availability | 2 |
+| [old-disk-shuts-its-door](bugs/old-disk-shuts-its-door.md) | not shown | availability | 3 |
+| [rekey-all-is-quadratic](bugs/rekey-all-is-quadratic.md) | not shown | availability | 3 |
+| [restores-mostly-fail](bugs/restores-mostly-fail.md) | not shown | availability | 3 |
 | [backup-advises-force-and-loses-more](bugs/backup-advises-force-and-loses-more.md) | fixed | lost data | 1 |
 | [backup-replaces-other-claims](bugs/backup-replaces-other-claims.md) | fixed | lost data | 1 |
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | fixed | lost data | 1 |
@@ -406,6 +464,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-loses-reader-of-unlisted-site](bugs/old-disk-loses-reader-of-unlisted-site.md) | fixed | lost data | 1 |
 | [old-disk-loses-readers-added-side-by-side](bugs/old-disk-loses-readers-added-side-by-side.md) | fixed | lost data | 1 |
 | [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | fixed | lost data | 1 |
+| [only-on-this-disk-exits-0](bugs/only-on-this-disk-exits-0.md) | fixed | lost data | 1 |
 | [own-backup-brings-back-anothers-phrase](bugs/own-backup-brings-back-anothers-phrase.md) | fixed | lost data | 1 |
 | [renewed-copy-takes-down-the-original](bugs/renewed-copy-takes-down-the-original.md) | fixed | lost data | 1 |
 | [renewed-old-disk-sets-follower-back](bugs/renewed-old-disk-sets-follower-back.md) | fixed | lost data | 1 |
@@ -418,6 +477,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | fixed | lost data | 2 |
 | [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | fixed | lost data | 2 |
 | [phrase-brings-back-no-secret-link](bugs/phrase-brings-back-no-secret-link.md) | fixed | lost data | 2 |
+| [renewed-old-disk-cannot-unlock-links](bugs/renewed-old-disk-cannot-unlock-links.md) | fixed | lost data | 2 |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | fixed | lost data | 2 |
 | [second-upgrade-drops-additions](bugs/second-upgrade-drops-additions.md) | fixed | lost data | 2 |
 | [old-disk-ends-boxing-of-secret-links](bugs/old-disk-ends-boxing-of-secret-links.md) | fixed | lost data | 3 |
@@ -430,6 +490,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [joining-revives-dropped-program](bugs/joining-revives-dropped-program.md) | fixed | exposure | 1 |
 | [new-links-repeat-the-seized-ones](bugs/new-links-repeat-the-seized-ones.md) | fixed | exposure | 1 |
 | [old-disk-lets-readers-pose](bugs/old-disk-lets-readers-pose.md) | fixed | exposure | 1 |
+| [old-disk-reopens-the-proxy](bugs/old-disk-reopens-the-proxy.md) | fixed | exposure | 1 |
 | [paper-revives-revoked-link-of-upgraded-block](bugs/paper-revives-revoked-link-of-upgraded-block.md) | fixed | exposure | 1 |
 | [renew-hides-unpublishing-from-follower](bugs/renew-hides-unpublishing-from-follower.md) | fixed | exposure | 1 |
 | [resume-publishes-machines-ssh](bugs/resume-publishes-machines-ssh.md) | fixed | exposure | 1 |
@@ -443,12 +504,16 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | fixed | exposure | 2 |
 | [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | fixed | exposure | 2 |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | fixed | exposure | 2 |
+| [old-disk-forgets-choices-of-a-given-up-site](bugs/old-disk-forgets-choices-of-a-given-up-site.md) | fixed | exposure | 2 |
+| [old-disk-has-the-keys-again](bugs/old-disk-has-the-keys-again.md) | fixed | exposure | 2 |
+| [old-disk-insists-again](bugs/old-disk-insists-again.md) | fixed | exposure | 2 |
 | [old-disk-republishes-held-back-file](bugs/old-disk-republishes-held-back-file.md) | fixed | exposure | 2 |
 | [old-disk-undoes-withdrawal-of-returned-grant](bugs/old-disk-undoes-withdrawal-of-returned-grant.md) | fixed | exposure | 2 |
 | [receipt-times-a-followers-step](bugs/receipt-times-a-followers-step.md) | fixed | exposure | 2 |
 | [recovered-site-relists-revoked-reader](bugs/recovered-site-relists-revoked-reader.md) | fixed | exposure | 2 |
 | [rekey-on-restored-router-revives-dropped-port](bugs/rekey-on-restored-router-revives-dropped-port.md) | fixed | exposure | 2 |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | fixed | exposure | 2 |
+| [restore-republishes-a-secret-site](bugs/restore-republishes-a-secret-site.md) | fixed | exposure | 2 |
 | [restored-router-passes-for-the-only-one](bugs/restored-router-passes-for-the-only-one.md) | fixed | exposure | 2 |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | fixed | exposure | 2 |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | fixed | exposure | 2 |
@@ -456,6 +521,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | fixed | exposure | 2 |
 | [untold-revocation-passes-for-done](bugs/untold-revocation-passes-for-done.md) | fixed | exposure | 2 |
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | fixed | exposure | 2 |
+| [backup-drops-stay-dark](bugs/backup-drops-stay-dark.md) | fixed | exposure | 3 |
 | [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | fixed | exposure | 3 |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | fixed | exposure | 3 |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | fixed | exposure | 3 |
@@ -481,8 +547,10 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | fixed | wrong answer | 2 |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | fixed | wrong answer | 2 |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | fixed | wrong answer | 2 |
+| [old-disk-prints-a-phrase-that-owns-nothing](bugs/old-disk-prints-a-phrase-that-owns-nothing.md) | fixed | wrong answer | 2 |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | fixed | wrong answer | 2 |
 | [publish-prints-a-revoked-main-link](bugs/publish-prints-a-revoked-main-link.md) | fixed | wrong answer | 2 |
+| [recovery-calls-held-files-older](bugs/recovery-calls-held-files-older.md) | fixed | wrong answer | 2 |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | fixed | wrong answer | 2 |
 | [rekeys-at-once-run-ahead](bugs/rekeys-at-once-run-ahead.md) | fixed | wrong answer | 2 |
 | [restore-skips-a-nickname](bugs/restore-skips-a-nickname.md) | fixed | wrong answer | 2 |
@@ -494,9 +562,14 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | fixed | wrong answer | 3 |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | fixed | crash or hang | 2 |
 | [rekey-all-panics-with-only-given-up-blocks](bugs/rekey-all-panics-with-only-given-up-blocks.md) | fixed | crash or hang | 2 |
+| [backup-recipe-shuts-the-public-link](bugs/backup-recipe-shuts-the-public-link.md) | fixed | availability | 2 |
 | [command-at-start-passes-for-an-old-disk](bugs/command-at-start-passes-for-an-old-disk.md) | fixed | availability | 2 |
+| [new-mode-and-reboot-shut-a-site](bugs/new-mode-and-reboot-shut-a-site.md) | fixed | availability | 2 |
 | [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | fixed | availability | 2 |
+| [power-cut-passes-for-an-old-disk](bugs/power-cut-passes-for-an-old-disk.md) | fixed | availability | 2 |
+| [publish-after-recovery-shuts-readers-out](bugs/publish-after-recovery-shuts-readers-out.md) | fixed | availability | 2 |
 | [restored-keys-make-no-site](bugs/restored-keys-make-no-site.md) | fixed | availability | 2 |
+| [revoking-on-a-full-disk-passes-for-an-old-disk](bugs/revoking-on-a-full-disk-passes-for-an-old-disk.md) | fixed | availability | 2 |
 | [slow-disk-refuses-fresh-file](bugs/slow-disk-refuses-fresh-file.md) | fixed | availability | 2 |
 | [unlisting-again-changes-tags](bugs/unlisting-again-changes-tags.md) | fixed | availability | 2 |
 | [upgraded-keys-of-two-phrases-make-no-site](bugs/upgraded-keys-of-two-phrases-make-no-site.md) | fixed | availability | 2 |
@@ -512,13 +585,22 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | open | exposure | 2 |
+| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | open | exposure | 1 |
+| [former-address-is-only-warned-of](bugs/former-address-is-only-warned-of.md) | open | exposure | 2 |
+| [own-link-is-shown-in-a-pdf](bugs/own-link-is-shown-in-a-pdf.md) | open | exposure | 2 |
+| [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | open | wrong answer | 2 |
+| [zip-of-many-files-fills-the-router](bugs/zip-of-many-files-fills-the-router.md) | open | availability | 2 |
+| [fast-clock-doubts-an-undo](bugs/fast-clock-doubts-an-undo.md) | open | availability | 3 |
 | [lone-page-of-a-round-size-is-doubted](bugs/lone-page-of-a-round-size-is-doubted.md) | open | availability | 3 |
-| [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | limit | wrong answer | 2 |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | limit | wrong answer | 2 |
+| [sealed-renamed-file-shares-its-bytes](bugs/sealed-renamed-file-shares-its-bytes.md) | not shown | lost data | 2 |
+| [vanished-files-pass-for-deletions](bugs/vanished-files-pass-for-deletions.md) | not shown | wrong answer | 2 |
+| [damaged-file-stops-the-router](bugs/damaged-file-stops-the-router.md) | not shown | crash or hang | 3 |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | fixed | lost data | 1 |
 | [mending-at-once-wipes-follower](bugs/mending-at-once-wipes-follower.md) | fixed | lost data | 1 |
 | [mending-sets-lagging-follower-back](bugs/mending-sets-lagging-follower-back.md) | fixed | lost data | 1 |
+| [power-cut-empties-published-pages](bugs/power-cut-empties-published-pages.md) | fixed | lost data | 1 |
+| [power-cut-empties-rebuilt-pages](bugs/power-cut-empties-rebuilt-pages.md) | fixed | lost data | 1 |
 | [removed-mount-point-empties-follower](bugs/removed-mount-point-empties-follower.md) | fixed | lost data | 1 |
 | [restore-across-a-restart-empties-follower](bugs/restore-across-a-restart-empties-follower.md) | fixed | lost data | 1 |
 | [restore-onto-new-share-empties-follower](bugs/restore-onto-new-share-empties-follower.md) | fixed | lost data | 1 |
@@ -534,10 +616,14 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | fixed | lost data | 3 |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | fixed | lost data | 3 |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | fixed | lost data | 3 |
+| [built-site-hands-out-the-main-link](bugs/built-site-hands-out-the-main-link.md) | fixed | exposure | 1 |
+| [held-files-folder-gives-the-name](bugs/held-files-folder-gives-the-name.md) | fixed | exposure | 1 |
 | [jpeg-xl-keeps-its-place](bugs/jpeg-xl-keeps-its-place.md) | fixed | exposure | 1 |
 | [lost-disk-keeps-withdrawn-text-served](bugs/lost-disk-keeps-withdrawn-text-served.md) | fixed | exposure | 1 |
+| [no-list-still-lists-folders](bugs/no-list-still-lists-folders.md) | fixed | exposure | 1 |
 | [packaged-service-serves-replaced-folder](bugs/packaged-service-serves-replaced-folder.md) | fixed | exposure | 1 |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | fixed | exposure | 1 |
+| [rebuild-lists-a-no-list-site](bugs/rebuild-lists-a-no-list-site.md) | fixed | exposure | 1 |
 | [settings-name-the-author](bugs/settings-name-the-author.md) | fixed | exposure | 1 |
 | [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | fixed | exposure | 1 |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | fixed | exposure | 1 |
@@ -549,12 +635,15 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [folder-serves-what-windows-hides](bugs/folder-serves-what-windows-hides.md) | fixed | exposure | 2 |
 | [generated-site-names-its-author](bugs/generated-site-names-its-author.md) | fixed | exposure | 2 |
 | [half-written-file-served](bugs/half-written-file-served.md) | fixed | exposure | 2 |
+| [members-name-is-missed-in-common-spellings](bugs/members-name-is-missed-in-common-spellings.md) | fixed | exposure | 2 |
+| [own-link-in-a-name](bugs/own-link-in-a-name.md) | fixed | exposure | 2 |
 | [pdf-attachment-is-not-read](bugs/pdf-attachment-is-not-read.md) | fixed | exposure | 2 |
 | [pen-name-covers-a-second-name](bugs/pen-name-covers-a-second-name.md) | fixed | exposure | 2 |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | fixed | exposure | 2 |
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | fixed | exposure | 2 |
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | fixed | exposure | 2 |
 | [takeover-serves-withdrawn-file](bugs/takeover-serves-withdrawn-file.md) | fixed | exposure | 2 |
+| [two-sites-of-a-folder-give-out-a-link](bugs/two-sites-of-a-folder-give-out-a-link.md) | fixed | exposure | 2 |
 | [undo-misses-files-out-of-reach](bugs/undo-misses-files-out-of-reach.md) | fixed | exposure | 2 |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | fixed | exposure | 3 |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | fixed | exposure | 3 |
@@ -571,12 +660,15 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | fixed | wrong answer | 1 |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | fixed | wrong answer | 1 |
 | [archived-site-loses-its-scripts](bugs/archived-site-loses-its-scripts.md) | fixed | wrong answer | 2 |
+| [chromium-keeps-a-folders-redirect](bugs/chromium-keeps-a-folders-redirect.md) | fixed | wrong answer | 2 |
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | fixed | wrong answer | 2 |
 | [edit-that-keeps-its-time-is-never-copied](bugs/edit-that-keeps-its-time-is-never-copied.md) | fixed | wrong answer | 2 |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | fixed | wrong answer | 2 |
+| [long-feed-hides-new-files](bugs/long-feed-hides-new-files.md) | fixed | wrong answer | 2 |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | fixed | wrong answer | 2 |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | fixed | wrong answer | 2 |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | fixed | wrong answer | 2 |
+| [publish-promises-a-missing-front-page](bugs/publish-promises-a-missing-front-page.md) | fixed | wrong answer | 2 |
 | [rclone-misses-edit](bugs/rclone-misses-edit.md) | fixed | wrong answer | 2 |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | fixed | wrong answer | 2 |
 | [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | fixed | wrong answer | 2 |
@@ -597,10 +689,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [nickname-holds-a-raw-stream](bugs/nickname-holds-a-raw-stream.md) | fixed | crash or hang | 2 |
 | [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | fixed | crash or hang | 2 |
 | [backup-blocks-rescue-by-mirror](bugs/backup-blocks-rescue-by-mirror.md) | fixed | availability | 2 |
+| [generated-site-links-give-404-2](bugs/generated-site-links-give-404-2.md) | fixed | availability | 2 |
 | [hung-share-takes-folder](bugs/hung-share-takes-folder.md) | fixed | availability | 2 |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | fixed | availability | 2 |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | fixed | availability | 2 |
 | [nickname-resets-upload](bugs/nickname-resets-upload.md) | fixed | availability | 2 |
+| [plain-comments-hold-back-a-style-sheet](bugs/plain-comments-hold-back-a-style-sheet.md) | fixed | availability | 2 |
 | [reboot-resets-a-compressed-download](bugs/reboot-resets-a-compressed-download.md) | fixed | availability | 2 |
 | [rebuild-doubts-pages-of-a-round-size](bugs/rebuild-doubts-pages-of-a-round-size.md) | fixed | availability | 2 |
 | [undo-from-a-kept-file-is-refused](bugs/undo-from-a-kept-file-is-refused.md) | fixed | availability | 2 |
@@ -619,11 +713,15 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [saved-page-lacks-its-pictures](bugs/saved-page-lacks-its-pictures.md) | open | wrong answer | 2 |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | open | availability | 3 |
 | [new-address-stalls-chromium](bugs/new-address-stalls-chromium.md) | open | availability | 3 |
 | [sandboxed-page-loses-its-parts](bugs/sandboxed-page-loses-its-parts.md) | open | availability | 3 |
+| [second-port-leaves-forms-unnamed](bugs/second-port-leaves-forms-unnamed.md) | open | availability | 3 |
+| [button-races](bugs/button-races.md) | not shown | wrong answer | 3 |
 | [busy-cookie-stops-saving-bookmarks](bugs/busy-cookie-stops-saving-bookmarks.md) | fixed | lost data | 2 |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | fixed | lost data | 3 |
+| [away-page-lends-a-login](bugs/away-page-lends-a-login.md) | fixed | exposure | 1 |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | fixed | exposure | 1 |
 | [guest-window-gives-away-the-link](bugs/guest-window-gives-away-the-link.md) | fixed | exposure | 1 |
 | [incognito-starts-the-mail-program](bugs/incognito-starts-the-mail-program.md) | fixed | exposure | 1 |
@@ -631,6 +729,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [page-reads-the-readers-address](bugs/page-reads-the-readers-address.md) | fixed | exposure | 1 |
 | [page-starts-the-mail-program](bugs/page-starts-the-mail-program.md) | fixed | exposure | 1 |
 | [alias-marks-a-private-window](bugs/alias-marks-a-private-window.md) | fixed | exposure | 2 |
+| [away-page-changes-the-address](bugs/away-page-changes-the-address.md) | fixed | exposure | 2 |
+| [certificate-reaches-an-alias](bugs/certificate-reaches-an-alias.md) | fixed | exposure | 2 |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | fixed | exposure | 2 |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | fixed | exposure | 2 |
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | fixed | exposure | 2 |
@@ -638,11 +738,22 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [release-button-lets-out-a-later-edit](bugs/release-button-lets-out-a-later-edit.md) | fixed | exposure | 2 |
 | [https-site-hears-links](bugs/https-site-hears-links.md) | fixed | exposure | 3 |
 | [link-in-a-body-reaches-the-program](bugs/link-in-a-body-reaches-the-program.md) | fixed | exposure | 3 |
+| [refusal-page-fetches-an-aliass-icon](bugs/refusal-page-fetches-an-aliass-icon.md) | fixed | exposure | 3 |
+| [saved-page-reaches-another-alias](bugs/saved-page-reaches-another-alias.md) | fixed | exposure | 3 |
+| [double-click-denies-what-was-done](bugs/double-click-denies-what-was-done.md) | fixed | wrong answer | 1 |
 | [firefox-saves-the-error-as-the-file](bugs/firefox-saves-the-error-as-the-file.md) | fixed | wrong answer | 1 |
+| [home-page-calls-a-served-site-offline](bugs/home-page-calls-a-served-site-offline.md) | fixed | wrong answer | 1 |
+| [home-page-rewords-names](bugs/home-page-rewords-names.md) | fixed | wrong answer | 1 |
 | [away-page-replays-an-old-header](bugs/away-page-replays-an-old-header.md) | fixed | wrong answer | 2 |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | fixed | wrong answer | 2 |
+| [serve-that-site-takes-a-full-folder](bugs/serve-that-site-takes-a-full-folder.md) | fixed | wrong answer | 2 |
+| [home-page-says-an-absent-router-serves](bugs/home-page-says-an-absent-router-serves.md) | fixed | wrong answer | 3 |
 | [nickname-drops-the-path](bugs/nickname-drops-the-path.md) | fixed | wrong answer | 3 |
+| [away-page-sticks-at-a-heading](bugs/away-page-sticks-at-a-heading.md) | fixed | crash or hang | 2 |
+| [alias-shuts-out-a-sites-other-port](bugs/alias-shuts-out-a-sites-other-port.md) | fixed | availability | 2 |
+| [short-link-loses-its-forms](bugs/short-link-loses-its-forms.md) | fixed | availability | 2 |
 | [take-it-off-takes-off-another-site](bugs/take-it-off-takes-off-another-site.md) | fixed | availability | 2 |
+| [alias-needs-cookies](bugs/alias-needs-cookies.md) | fixed | availability | 3 |
 | [browsers-visit-is-kept-apart](bugs/browsers-visit-is-kept-apart.md) | fixed | availability | 3 |
 | [chromium-blocks-downloads](bugs/chromium-blocks-downloads.md) | fixed | availability | 3 |
 
@@ -650,7 +761,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [roots-router-leaves-visitors-nameless](bugs/roots-router-leaves-visitors-nameless.md) | open | exposure | 3 |
+| [namespaced-router-leaves-visitors-nameless](bugs/namespaced-router-leaves-visitors-nameless.md) | open | exposure | 3 |
+| [old-link-reaches-a-name-server](bugs/old-link-reaches-a-name-server.md) | open | exposure | 3 |
 | [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | open | crash or hang | 3 |
 | [second-outage-resets-an-answer](bugs/second-outage-resets-an-answer.md) | open | availability | 2 |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | open | availability | 2 |
@@ -658,8 +770,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [first-word-get-resets-a-stream](bugs/first-word-get-resets-a-stream.md) | open | availability | 3 |
 | [late-holder-finishes-no-answer](bugs/late-holder-finishes-no-answer.md) | open | availability | 3 |
 | [slow-holder-finishes-no-answer](bugs/slow-holder-finishes-no-answer.md) | open | availability | 3 |
-| [old-link-reaches-a-name-server](bugs/old-link-reaches-a-name-server.md) | limit | exposure | 3 |
+| [proxy-trusts-the-client](bugs/proxy-trusts-the-client.md) | not shown | exposure | 2 |
+| [program-stays-unreachable](bugs/program-stays-unreachable.md) | not shown | availability | 1 |
+| [downloads-fail-on-home-uplinks](bugs/downloads-fail-on-home-uplinks.md) | not shown | availability | 2 |
 | [download-fell-silent-under-faults](bugs/download-fell-silent-under-faults.md) | not shown | availability | 3 |
+| [stop-hangs-a-download](bugs/stop-hangs-a-download.md) | not shown | availability | 3 |
 | [added-close-cuts-accepted-upload](bugs/added-close-cuts-accepted-upload.md) | fixed | lost data | 1 |
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | fixed | lost data | 1 |
 | [curl-upload-is-cut-and-succeeds](bugs/curl-upload-is-cut-and-succeeds.md) | fixed | lost data | 1 |
@@ -678,6 +793,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [private-page-behind-password](bugs/private-page-behind-password.md) | fixed | exposure | 1 |
 | [reader-forged-after-an-upgrade](bugs/reader-forged-after-an-upgrade.md) | fixed | exposure | 1 |
 | [request-passes-unread](bugs/request-passes-unread.md) | fixed | exposure | 1 |
+| [roots-router-leaves-visitors-nameless](bugs/roots-router-leaves-visitors-nameless.md) | fixed | exposure | 1 |
 | [ssh-outside-the-mesh-is-published](bugs/ssh-outside-the-mesh-is-published.md) | fixed | exposure | 1 |
 | [status-page-of-another-host-name](bugs/status-page-of-another-host-name.md) | fixed | exposure | 1 |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | fixed | exposure | 1 |
@@ -724,6 +840,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | fixed | wrong answer | 3 |
 | [raw-stream-hangs](bugs/raw-stream-hangs.md) | fixed | crash or hang | 2 |
 | [tun-hangup-hangs-programs](bugs/tun-hangup-hangs-programs.md) | fixed | crash or hang | 2 |
+| [tun-leaves-many-connections-hanging](bugs/tun-leaves-many-connections-hanging.md) | fixed | crash or hang | 2 |
 | [unfinished-headers-fill-a-holder](bugs/unfinished-headers-fill-a-holder.md) | fixed | crash or hang | 2 |
 | [apache-keep-alive-spoils-takeover](bugs/apache-keep-alive-spoils-takeover.md) | fixed | availability | 2 |
 | [blank-lines-count-as-requests](bugs/blank-lines-count-as-requests.md) | fixed | availability | 2 |
@@ -770,9 +887,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [wrong-pass-reads-pages](bugs/wrong-pass-reads-pages.md) | open | exposure | 1 |
+| [cut-link-can-be-guessed](bugs/cut-link-can-be-guessed.md) | open | exposure | 2 |
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | open | exposure | 2 |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | open | exposure | 2 |
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | open | exposure | 2 |
+| [second-routers-link-remove-waits-for-nobody](bugs/second-routers-link-remove-waits-for-nobody.md) | open | exposure | 2 |
 | [first-answer-shows-a-slow-processor](bugs/first-answer-shows-a-slow-processor.md) | open | exposure | 3 |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | open | exposure | 3 |
 | [friend-can-test-a-clocks-error](bugs/friend-can-test-a-clocks-error.md) | open | exposure | 3 |
@@ -787,10 +907,22 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | open | exposure | 3 |
 | [trips-show-which-routers-keep-keys](bugs/trips-show-which-routers-keep-keys.md) | open | exposure | 3 |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | open | exposure | 3 |
+| [get-arrives-twice](bugs/get-arrives-twice.md) | open | wrong answer | 3 |
+| [go-reads-eof-when-the-router-stops](bugs/go-reads-eof-when-the-router-stops.md) | open | wrong answer | 3 |
+| [unnoticed-pause-stretches-a-lease](bugs/unnoticed-pause-stretches-a-lease.md) | open | wrong answer | 3 |
+| [restarted-program-is-never-asked-again](bugs/restarted-program-is-never-asked-again.md) | open | crash or hang | 2 |
+| [steady-downloads-are-reset](bugs/steady-downloads-are-reset.md) | open | crash or hang | 2 |
+| [wrong-pass-hangs](bugs/wrong-pass-hangs.md) | open | crash or hang | 3 |
+| [full-guard-leaves-new-sites-dark](bugs/full-guard-leaves-new-sites-dark.md) | open | availability | 1 |
+| [keyless-owner-floods-its-own-leg](bugs/keyless-owner-floods-its-own-leg.md) | open | availability | 1 |
+| [restart-waits-for-every-link](bugs/restart-waits-for-every-link.md) | open | availability | 1 |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | open | availability | 2 |
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | open | availability | 2 |
+| [many-links-keep-a-slow-router-from-serving](bugs/many-links-keep-a-slow-router-from-serving.md) | open | availability | 2 |
 | [one-steady-router-cannot-serve-alone](bugs/one-steady-router-cannot-serve-alone.md) | open | availability | 2 |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | open | availability | 2 |
+| [waking-waits-20s](bugs/waking-waits-20s.md) | open | availability | 2 |
+| [asking-can-cost-over-a-gigabyte](bugs/asking-can-cost-over-a-gigabyte.md) | open | availability | 3 |
 | [busy-reader-crawls-without-heralds](bugs/busy-reader-crawls-without-heralds.md) | open | availability | 3 |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | open | availability | 3 |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | open | availability | 3 |
@@ -799,11 +931,18 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [minter-outspends-members](bugs/minter-outspends-members.md) | open | availability | 3 |
 | [patient-minter-becomes-the-arbiters](bugs/patient-minter-becomes-the-arbiters.md) | open | availability | 3 |
 | [sleeping-site-fills-its-guards](bugs/sleeping-site-fills-its-guards.md) | open | availability | 3 |
+| [slow-downloads-fill-the-readers-router](bugs/slow-downloads-fill-the-readers-router.md) | open | availability | 3 |
 | [slow-program-takes-in-a-crowd](bugs/slow-program-takes-in-a-crowd.md) | open | availability | 3 |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | open | checks | 3 |
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | limit | exposure | 3 |
 | [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | limit | wrong answer | 2 |
+| [router-vanished](bugs/router-vanished.md) | not shown | crash or hang | 2 |
+| [big-owner-fails-pages](bugs/big-owner-fails-pages.md) | not shown | availability | 1 |
+| [split-fails-hundreds-of-pages](bugs/split-fails-hundreds-of-pages.md) | not shown | availability | 1 |
 | [split-fails-pages](bugs/split-fails-pages.md) | not shown | availability | 2 |
+| [hot-split-2-is-slow](bugs/hot-split-2-is-slow.md) | not shown | availability | 3 |
+| [one-tunnel-crowds-out-others](bugs/one-tunnel-crowds-out-others.md) | not shown | availability | 3 |
+| [owner-of-3000-sites-exceeds-its-budget](bugs/owner-of-3000-sites-exceeds-its-budget.md) | not shown | availability | 3 |
 | [connect-succeeds-after-an-early-reset](bugs/connect-succeeds-after-an-early-reset.md) | fixed | lost data | 1 |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | fixed | lost data | 2 |
 | [orders-locate-owner-and-reader](bugs/orders-locate-owner-and-reader.md) | fixed | exposure | 1 |
@@ -903,6 +1042,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [slow-line-return](bugs/slow-line-return.md) | fixed | availability | 2 |
 | [slow-steady-download-from-a-web-server](bugs/slow-steady-download-from-a-web-server.md) | fixed | availability | 2 |
 | [stray-hello-spoils-a-takeover](bugs/stray-hello-spoils-a-takeover.md) | fixed | availability | 2 |
+| [two-moved-routers-shut-every-door](bugs/two-moved-routers-shut-every-door.md) | fixed | availability | 2 |
 | [two-rekeys-fail-a-get](bugs/two-rekeys-fail-a-get.md) | fixed | availability | 2 |
 | [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | fixed | availability | 2 |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | fixed | availability | 3 |
@@ -917,6 +1057,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [long-outage](bugs/long-outage.md) | fixed | availability | 3 |
 | [lost-lock-slows-a-site-for-days](bugs/lost-lock-slows-a-site-for-days.md) | fixed | availability | 3 |
 | [misses-fill-a-holder](bugs/misses-fill-a-holder.md) | fixed | availability | 3 |
+| [moved-router-needs-both-friends-at-once](bugs/moved-router-needs-both-friends-at-once.md) | fixed | availability | 3 |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | fixed | availability | 3 |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | fixed | availability | 3 |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | fixed | availability | 3 |
@@ -927,6 +1068,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [retirement-hangs-a-followers-look](bugs/retirement-hangs-a-followers-look.md) | fixed | availability | 3 |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | fixed | availability | 3 |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | fixed | availability | 3 |
+| [returning-friends-darken-a-site](bugs/returning-friends-darken-a-site.md) | fixed | availability | 3 |
 | [revoked-reader-misses-its-reset](bugs/revoked-reader-misses-its-reset.md) | fixed | availability | 3 |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | fixed | availability | 3 |
 | [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | fixed | availability | 3 |
@@ -940,13 +1082,17 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | open | exposure | 3 |
+| [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | open | exposure | 3 |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | open | crash or hang | 2 |
 | [big-owner-backlog](bugs/big-owner-backlog.md) | open | availability | 3 |
 | [last-entry-is-kept-while-it-ails](bugs/last-entry-is-kept-while-it-ails.md) | open | availability | 3 |
 | [set-back-clock-delays-a-moved-friend](bugs/set-back-clock-delays-a-moved-friend.md) | open | availability | 3 |
 | [stalls-leave-a-standing-queue](bugs/stalls-leave-a-standing-queue.md) | open | availability | 3 |
-| [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | limit | exposure | 3 |
+| [one-friend-holds-190-sites](bugs/one-friend-holds-190-sites.md) | not shown | lost data | 2 |
+| [shaped-line-is-never-left](bugs/shaped-line-is-never-left.md) | not shown | availability | 2 |
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | not shown | availability | 3 |
+| [policed-line-is-measured-as-the-fastest](bugs/policed-line-is-measured-as-the-fastest.md) | not shown | availability | 3 |
+| [new-friend-keeps-the-only-copy](bugs/new-friend-keeps-the-only-copy.md) | fixed | lost data | 2 |
 | [overflowing-line-counts-as-lossy](bugs/overflowing-line-counts-as-lossy.md) | fixed | exposure | 2 |
 | [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | fixed | exposure | 2 |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | fixed | exposure | 2 |
@@ -970,12 +1116,15 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [ssh-forward-names-the-reader](bugs/ssh-forward-names-the-reader.md) | open | exposure | 1 |
+| [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | open | wrong answer | 3 |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | open | availability | 2 |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | limit | exposure | 2 |
-| [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | limit | wrong answer | 3 |
+| [link-in-a-body](bugs/link-in-a-body.md) | not shown | exposure | 2 |
 | [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | not shown | crash or hang | 2 |
 | [connect-succeeds-when-site-hangs-up](bugs/connect-succeeds-when-site-hangs-up.md) | fixed | lost data | 1 |
 | [keys-remove-side-by-side-loses-keys](bugs/keys-remove-side-by-side-loses-keys.md) | fixed | lost data | 1 |
+| [old-disk-under-a-running-router](bugs/old-disk-under-a-running-router.md) | fixed | lost data | 1 |
 | [proxy-cuts-accepted-upload](bugs/proxy-cuts-accepted-upload.md) | fixed | lost data | 1 |
 | [proxy-drops-trailers](bugs/proxy-drops-trailers.md) | fixed | lost data | 1 |
 | [reader-header-hides-breaks](bugs/reader-header-hides-breaks.md) | fixed | lost data | 1 |
@@ -984,6 +1133,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [closed-program-takes-upload](bugs/closed-program-takes-upload.md) | fixed | lost data | 2 |
 | [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | fixed | lost data | 2 |
 | [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | fixed | lost data | 2 |
+| [new-phrase-opens-no-secret-link](bugs/new-phrase-opens-no-secret-link.md) | fixed | lost data | 2 |
+| [release-is-empty-after-a-power-cut](bugs/release-is-empty-after-a-power-cut.md) | fixed | lost data | 2 |
 | [wrong-date-erases-invitations](bugs/wrong-date-erases-invitations.md) | fixed | lost data | 3 |
 | [chooser-offers-another-folder](bugs/chooser-offers-another-folder.md) | fixed | exposure | 1 |
 | [full-follower-serves-unpublished-folder](bugs/full-follower-serves-unpublished-folder.md) | fixed | exposure | 1 |
@@ -992,6 +1143,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [interrupted-command-never-takes-effect](bugs/interrupted-command-never-takes-effect.md) | fixed | exposure | 1 |
 | [interrupted-withdrawal-never-applies](bugs/interrupted-withdrawal-never-applies.md) | fixed | exposure | 1 |
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | fixed | exposure | 1 |
+| [mirror-republishes-a-secret-site](bugs/mirror-republishes-a-secret-site.md) | fixed | exposure | 1 |
 | [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | fixed | exposure | 1 |
 | [page-confirms-unseen-words](bugs/page-confirms-unseen-words.md) | fixed | exposure | 1 |
 | [pen-name-releases-real-name](bugs/pen-name-releases-real-name.md) | fixed | exposure | 1 |
@@ -1008,6 +1160,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | fixed | exposure | 2 |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | fixed | exposure | 2 |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | fixed | exposure | 2 |
+| [mirror-enters-a-missing-published-folder](bugs/mirror-enters-a-missing-published-folder.md) | fixed | exposure | 2 |
+| [package-upgrade-names-no-visitors](bugs/package-upgrade-names-no-visitors.md) | fixed | exposure | 2 |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | fixed | exposure | 2 |
 | [receipt-times-a-scripts-next-command](bugs/receipt-times-a-scripts-next-command.md) | fixed | exposure | 2 |
 | [release-reaches-further-than-shown](bugs/release-reaches-further-than-shown.md) | fixed | exposure | 2 |
@@ -1017,10 +1171,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | fixed | exposure | 2 |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | fixed | exposure | 3 |
 | [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | fixed | exposure | 3 |
+| [closed-terminal-stores-the-first-key](bugs/closed-terminal-stores-the-first-key.md) | fixed | exposure | 3 |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | fixed | exposure | 3 |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | fixed | exposure | 3 |
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | fixed | exposure | 3 |
 | [first-own-site-stores-its-key](bugs/first-own-site-stores-its-key.md) | fixed | exposure | 3 |
+| [go-error-shows-a-pasted-link](bugs/go-error-shows-a-pasted-link.md) | fixed | exposure | 3 |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | fixed | exposure | 3 |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | fixed | exposure | 3 |
 | [old-disk-keeps-slot-keys-again](bugs/old-disk-keeps-slot-keys-again.md) | fixed | exposure | 3 |
@@ -1036,6 +1192,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [request-served-while-alone](bugs/request-served-while-alone.md) | fixed | wrong answer | 1 |
 | [restore-ignores-the-offset-after-gmt](bugs/restore-ignores-the-offset-after-gmt.md) | fixed | wrong answer | 1 |
 | [stop-loses-the-last-edit](bugs/stop-loses-the-last-edit.md) | fixed | wrong answer | 1 |
+| [connect-succeeds-at-a-go-program-that-read-nothing](bugs/connect-succeeds-at-a-go-program-that-read-nothing.md) | fixed | wrong answer | 2 |
+| [full-disk-arbiter-forgets-the-news](bugs/full-disk-arbiter-forgets-the-news.md) | fixed | wrong answer | 2 |
+| [inbox-moved-amid-deliveries-gets-files-twice](bugs/inbox-moved-amid-deliveries-gets-files-twice.md) | fixed | wrong answer | 2 |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | fixed | wrong answer | 2 |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | fixed | wrong answer | 2 |
 | [missing-inbox-is-called-empty](bugs/missing-inbox-is-called-empty.md) | fixed | wrong answer | 2 |
@@ -1054,17 +1213,22 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | fixed | wrong answer | 3 |
 | [page-lists-a-revoked-link-without-a-word](bugs/page-lists-a-revoked-link-without-a-word.md) | fixed | wrong answer | 3 |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | fixed | wrong answer | 3 |
+| [release-offer-misreads-its-folder](bugs/release-offer-misreads-its-folder.md) | fixed | wrong answer | 3 |
 | [restore-takes-other-network](bugs/restore-takes-other-network.md) | fixed | wrong answer | 3 |
 | [two-forms-of-a-link-count-as-two-sites](bugs/two-forms-of-a-link-count-as-two-sites.md) | fixed | wrong answer | 3 |
+| [wrong-clock-misdates-an-invitation](bugs/wrong-clock-misdates-an-invitation.md) | fixed | wrong answer | 3 |
 | [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | fixed | wrong answer | 3 |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | fixed | crash or hang | 1 |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | fixed | crash or hang | 1 |
 | [blocked-log-freezes-router](bugs/blocked-log-freezes-router.md) | fixed | crash or hang | 2 |
 | [day-keys-stop-the-router](bugs/day-keys-stop-the-router.md) | fixed | crash or hang | 2 |
+| [hung-stick-blocks-revoking](bugs/hung-stick-blocks-revoking.md) | fixed | crash or hang | 2 |
 | [overload-trace](bugs/overload-trace.md) | fixed | crash or hang | 2 |
+| [passphrase-prompt-loses-the-first-answer](bugs/passphrase-prompt-loses-the-first-answer.md) | fixed | crash or hang | 2 |
 | [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | fixed | crash or hang | 2 |
 | [each-change-pins-all-blocks](bugs/each-change-pins-all-blocks.md) | fixed | crash or hang | 3 |
 | [paused-router-leaves-commands-guessing](bugs/paused-router-leaves-commands-guessing.md) | fixed | crash or hang | 3 |
+| [full-disk-keeps-the-router-from-starting](bugs/full-disk-keeps-the-router-from-starting.md) | fixed | availability | 2 |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | fixed | availability | 2 |
 | [page-hides-waiting-first-friend](bugs/page-hides-waiting-first-friend.md) | fixed | availability | 2 |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | fixed | availability | 2 |
@@ -1078,14 +1242,17 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [folder-built-for-another-path-passes](bugs/folder-built-for-another-path-passes.md) | fixed | availability | 3 |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | fixed | availability | 3 |
 | [pasted-link-is-refused-by-the-page](bugs/pasted-link-is-refused-by-the-page.md) | fixed | availability | 3 |
+| [program-refuses-its-mesh-name-2](bugs/program-refuses-its-mesh-name-2.md) | fixed | availability | 3 |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | fixed | availability | 3 |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | fixed | availability | 3 |
+| [roots-release-offer-blocks-the-member](bugs/roots-release-offer-blocks-the-member.md) | fixed | availability | 3 |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | fixed | availability | 3 |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | fixed | availability | 3 |
 | [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | fixed | availability | 3 |
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | fixed | availability | 3 |
 | [stopped-fetch-blocks-the-next](bugs/stopped-fetch-blocks-the-next.md) | fixed | availability | 3 |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | fixed | availability | 3 |
+| [visitors-end-a-go-server](bugs/visitors-end-a-go-server.md) | fixed | availability | 3 |
 | [upgrade-tests-read-another-folder](bugs/upgrade-tests-read-another-folder.md) | fixed | checks | 1 |
 | [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | closed | availability | 2 |
 
@@ -1094,17 +1261,35 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | open | availability | 3 |
+| [insist-local-is-the-only-way](bugs/insist-local-is-the-only-way.md) | not shown | exposure | 2 |
+| [tolls-may-name-more](bugs/tolls-may-name-more.md) | not shown | exposure | 3 |
+| [cut-ledger-passes-for-whole](bugs/cut-ledger-passes-for-whole.md) | not shown | wrong answer | 2 |
+| [long-path-is-left-out-unsaid](bugs/long-path-is-left-out-unsaid.md) | not shown | wrong answer | 2 |
+| [older-remainders](bugs/older-remainders.md) | not shown | wrong answer | 2 |
+| [small-wrong-messages](bugs/small-wrong-messages.md) | not shown | wrong answer | 3 |
+| [ailments-together](bugs/ailments-together.md) | not shown | availability | 2 |
 | [collapse-when-starved](bugs/collapse-when-starved.md) | not shown | availability | 2 |
+| [first-hop-restart-is-late](bugs/first-hop-restart-is-late.md) | not shown | availability | 2 |
+| [mixed-load-fails](bugs/mixed-load-fails.md) | not shown | availability | 2 |
+| [final-dot-keeps-the-bare-name](bugs/final-dot-keeps-the-bare-name.md) | not shown | availability | 3 |
+| [large-directory-is-slow](bugs/large-directory-is-slow.md) | not shown | availability | 3 |
 | [update-storm-at-30000](bugs/update-storm-at-30000.md) | not shown | availability | 3 |
+| [withdrawn-notices-pile-up](bugs/withdrawn-notices-pile-up.md) | not shown | availability | 3 |
+| [plans-outside-ci](bugs/plans-outside-ci.md) | not shown | checks | 2 |
+| [new-signs-unmeasured](bugs/new-signs-unmeasured.md) | not shown | checks | 3 |
+| [other-systems-untried](bugs/other-systems-untried.md) | not shown | checks | 3 |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | fixed | exposure | 2 |
 | [environment-lifts-the-visitors-check](bugs/environment-lifts-the-visitors-check.md) | fixed | exposure | 3 |
 | [rejoining-misdates-deletions](bugs/rejoining-misdates-deletions.md) | fixed | wrong answer | 1 |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | fixed | wrong answer | 1 |
 | [lone-site-is-told-to-fetch-from-nobody](bugs/lone-site-is-told-to-fetch-from-nobody.md) | fixed | wrong answer | 3 |
+| [release-fetch-passes-the-monthly-cap](bugs/release-fetch-passes-the-monthly-cap.md) | fixed | wrong answer | 3 |
 | [remedy-for-a-dark-site-hangs](bugs/remedy-for-a-dark-site-hangs.md) | fixed | crash or hang | 2 |
+| [udp-stream-is-dropped-for-finished-queries](bugs/udp-stream-is-dropped-for-finished-queries.md) | fixed | crash or hang | 3 |
 | [given-site-bars-new-sites](bugs/given-site-bars-new-sites.md) | fixed | availability | 1 |
 | [half-close-gets-503](bugs/half-close-gets-503.md) | fixed | availability | 2 |
 | [dark-site-makes-others-exit-3](bugs/dark-site-makes-others-exit-3.md) | fixed | availability | 3 |
+| [logout-passes-for-a-restart](bugs/logout-passes-for-a-restart.md) | fixed | availability | 3 |
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | fixed | checks | 3 |
 | [early-refusals](bugs/early-refusals.md) | closed | wrong answer | 3 |
 

@@ -1,6 +1,6 @@
 # follower-alone-serves-old-files
 
-State: limit. Rank 1. Harm: wrong answer.
+State: open. Rank 1. Harm: wrong answer.
 
 A second router that serves alone has the last *published* files, and cannot know of an edit that no reader has seen, as one made while the first router was off. Nor can it know of news that one of its arbiters denies.
 One that has just started also serves those files if it cannot reach the others for 5 seconds.

@@ -1,6 +1,6 @@
 # names-that-no-pattern-finds
 
-State: open. Rank 2. Harm: exposure.
+State: open. Rank 1. Harm: exposure.
 
 A file can be served with a name that is not that of the member's account: as one word in the middle of a comment, in a script that has a licence, in an unknown tag of a photograph or of a rarer kind of sound or film, or packed in an unknown format. The account's name is missed too in the words of a PDF, and in the older encodings of Asian scripts. Files that a release before 0.3 served stay served.
 

@@ -1,6 +1,6 @@
 # ssh-forward-names-the-reader
 
-State: open. Rank 2. Harm: exposure.
+State: open. Rank 1. Harm: exposure.
 
 ssh through a forward tells the site your login name and public keys, and only a forward to port 22 that is added at a terminal is refused until you agree.
 

@@ -1,0 +1,48 @@
+# Changed checks since 0.7.0
+
+Every change to an existing test, check or promise between the release (`ff9eca34`) and `1cfa0e9c` was checked by a model that wrote none of the changes.
+It read the differences, played six earlier forms of tests against the new code, and planted three faults. Tests that are new since the release were read only where they changed after `d5d917e8`.
+
+Three changes were weaker, and one wait was needless. No change lets the audit excuse a wrong answer, and one such excuse has gone.
+The table gives the state at `1cfa0e9c`, before any repair.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| Audit: a follower that is stopped before it first serves | **Weaker** | It ignores when a reading ended. One that failed 9 s before the news crossed is no longer owed, though no stop explains it. If the news must cross before the reading ends, that is owed again, the author's six cases pass, and the record that prompted the change gets the same report |
+| Model: three bugs are planted together with a later rule | **Weaker** | These are `unsaved-signpost-publishes-an-edit`, `vouched-follower-lags-unknown-to-the-first` and `stopped-follower-shows-earlier-version`. With only the original fix removed, neither the model's 300 stories nor the short tests of `holders` notice. Each line needs a test of its own, or should go if it is redundant |
+| `history.TestNoErasureSucceedsWhileItsTextIsStillAtItsName` | **Weaker** | It demanded a failure, and now only a receipt. The command's code does fail on that receipt, but a search found no test of it |
+| `e2e.TestAnErasureTakesItsTextFromAFoldersFormerCopy` | Stricter result, needless wait | It demands that no trace stays, but waits 8 s longer in its set-up. It passed 3 runs of 3 without that |
+| Audit: takeover after a holder's return | Rightly changed | The old check wanted an arriving answer destroyed. The allowance needs a whole answer from a holder that was back in time, and ends at 30 s. Three new faults mark its edges |
+| Audit: a restarted follower's refusal | Rightly changed | It now needs an earlier release, and ignores edits that the follower cannot have heard of. It names only a 503 or a 502, and a test shows that a wrong answer is not excused |
+| Audit: no old version passes for a known bug | Stricter | An excuse was removed |
+| Model: invariants | Stricter | **whole**, **shut** and **served** are new. **timely** and **forward** give way only to new faults and to the new `confirm`. The last wait is 8 s longer. New actions change which story a seed draws |
+| Model: other plantings | Rightly changed | Their code has moved, and some have new stories. `followers-part-when-lost-bytes-return` went with its mechanism, and keeps its test in `holders` |
+| Three tests of what followers show after a lost edit, and one of their lists | Rightly changed | They demand one whole edition, which is older than what they demanded before. [That cost is stated](whole-editions.md). `TestFollowersAloneAgreeWhileOneStillCopies` gives the same result without its film, so its comment names only one of two causes |
+| Four tests of `holders` with new waits | Rightly changed | The earlier forms fail, but show no wrong answer: both followers agree, or an edit that no reader has had is not yet shown. The waits restore the case that each test is about |
+| Two deleted tests of `RelayPage` | Rightly changed | The function is gone |
+| Tests that were expected to fail and now must pass | Stricter | These concern withheld signposts, a restarted follower, sealed versions, visitors' names and a name in a style sheet. The restarted follower also passes its earlier story |
+| Invitations, feeds, documents, folders without a list, consent to free a bin, old disks, upgrades | Rightly changed | Each demands the new behaviour exactly |
+| `e2e.TestFriendsKeepAllThatAnOwnerOf300SitesAdds`, which is new since the release | Changed with the product, which now gives less | Behind a backlog of over a minute, a command no longer waits for friends, and says so. The test demands that, and waits 3 minutes before its old check |
+| An erasure after an old disk and a rekey, which is new since the release | As strict | Its set-up confirms, as the status asks. Its check is the same |
+| Lists of known issues | Rightly changed | The README must now have every open bug and limit |
+| Signatures, fixtures and version numbers | As strict | Nothing that they demand has changed |
+| Promises | No promise was reworded | Several rows name more open bugs as exceptions, so they admit more. One exception went with its fix, and one limit is narrower |
+| States of bugs | As strict | Six limits are open again. Two bugs are fixed, and their tests must now pass |
+
+Nothing in `.ci` was changed.
+
+**Not checked.** The long tests of `holders` did not finish with the planted faults, on crowded cores. The model's own plantings were read, and not played.
+
+**Found on the way.** `holders.TestThreeFollowersKeepAPageUpWhoseEditNoneHasCopied`, which has not changed, failed 2 runs of 60 at `d5d917e8` with no fault in effect. All three followers gave no page. The cause was not traced.
+
+## What was done about it
+
+| Change | Since then |
+| --- | --- |
+| The audit's follower that is stopped | The news must cross before the reading ends, as proposed |
+| The three plantings | The rules for an unsaved signpost and a stopped follower each have a test of their own. **No test notices if the rule for a vouched follower is removed alone,** so that check is still weaker |
+| The stranded text | `cli.TestAnErasureFailsOnWhateverAReceiptLeaves` demands the failure |
+| The longer wait | It stays. Without it the test failed 2 runs of 10, since the copy had no history yet and the command rightly failed |
+| The unsteady test | A signpost that came before its acknowledgement had ended the earlier edition. It now only pauses that |
+
+Nobody else has checked these repairs, or the tests that changed after `1cfa0e9c`.
