@@ -262,6 +262,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [stale-follower-closed-unexplained](bugs/stale-follower-closed-unexplained.md) | not shown | wrong answer | 3 |
 | [lone-follower-needs-confirm](bugs/lone-follower-needs-confirm.md) | not shown | availability | 2 |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
+| [two-of-three-followers-stay-stopped](bugs/two-of-three-followers-stay-stopped.md) | not shown | availability | 2 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
 | [one-reader-stalls-as-a-follower-pauses](bugs/one-reader-stalls-as-a-follower-pauses.md) | not shown | availability | 3 |
 | [confirm-also-erases](bugs/confirm-also-erases.md) | fixed | lost data | 1 |
