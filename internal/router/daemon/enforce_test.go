@@ -81,7 +81,7 @@ func (r *router) noticesOf(edit func(*home.State)) (notices []home.Notice) {
 func folderOn(t *testing.T, port uint16) home.Service {
 	path := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(path, "a.txt"), []byte("text"), 0o600))
-	return home.Service{Port: port, Folder: path}
+	return home.Service{Port: port, Folder: path, Listed: true}
 }
 
 // keepOpen fetches a page, and returns a wait for the end of its connection.
