@@ -41,6 +41,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [audit-wants-a-reset-after-the-return](bugs/audit-wants-a-reset-after-the-return.md) | fixed | checks | 1 |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | fixed | checks | 2 |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | fixed | checks | 2 |
+| [audit-forgets-to-resume-after-a-stop](bugs/audit-forgets-to-resume-after-a-stop.md) | fixed | checks | 2 |
 | [audit-owes-a-reading-to-a-stopped-follower](bugs/audit-owes-a-reading-to-a-stopped-follower.md) | fixed | checks | 2 |
 | [audit-takes-a-later-deletion-for-a-copy](bugs/audit-takes-a-later-deletion-for-a-copy.md) | fixed | checks | 2 |
 | [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | fixed | checks | 2 |
