@@ -451,6 +451,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [memory-snapshot-passes-unnoticed](bugs/memory-snapshot-passes-unnoticed.md) | not shown | wrong answer | 2 |
 | [old-disk-remainders](bugs/old-disk-remainders.md) | not shown | wrong answer | 2 |
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | not shown | availability | 2 |
+| [first-visit-after-an-old-disk-is-slow](bugs/first-visit-after-an-old-disk-is-slow.md) | not shown | availability | 3 |
 | [old-disk-shuts-its-door](bugs/old-disk-shuts-its-door.md) | not shown | availability | 3 |
 | [rekey-all-is-quadratic](bugs/rekey-all-is-quadratic.md) | not shown | availability | 3 |
 | [restores-mostly-fail](bugs/restores-mostly-fail.md) | not shown | availability | 3 |
