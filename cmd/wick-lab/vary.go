@@ -30,7 +30,7 @@ type variation struct {
 	ailment                    string
 	ailingAt                   time.Duration
 	shared, unknown, underLoad bool
-	advised                    bool
+	advised, offGrade          bool
 }
 
 func (v *variation) register(cmd *cobra.Command) {
@@ -40,6 +40,7 @@ func (v *variation) register(cmd *cobra.Command) {
 	flags.DurationVar(&v.delay, "delay", 0, "add this delay to every link, in each direction")
 	flags.BoolVar(&v.shared, "shared-uplinks", false, "have all of a router's links share the rate of its fastest, as on a home line")
 	flags.BoolVar(&v.unknown, "unknown-uplinks", false, "leave uplink_mbit unset on every router, as it is by default; otherwise each is told the truth")
+	flags.BoolVar(&v.offGrade, "off-grade", false, "multiply each router's rates by 0.7 to 1.4, so that they lie between the grades that routers measure")
 	flags.BoolVar(&v.advised, "advised", false, "have the owner of each site that is asked for 2 Mbit/s or more do what wick status advises")
 	flags.IntVar(&v.mixBytes, "mix", 0, "put documents of this many bytes in the place of some of the smallest")
 	flags.IntVar(&v.mixPercent, "mix-percent", 10, "the percentage of all fetches that --mix takes")
@@ -106,6 +107,9 @@ func (v *variation) apply(w *workload.Workload) error {
 		w.ScoreUnderLoad()
 	}
 	w.Delay(v.delay)
+	if v.offGrade {
+		w.LeaveGrades()
+	}
 	w.SharedUplinks = w.SharedUplinks || v.shared
 	w.UnknownUplinks = w.UnknownUplinks || v.unknown
 	w.Advised = w.Advised || v.advised

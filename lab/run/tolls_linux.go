@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/toll"
 	"lanternwick.org/wick/internal/member/store"
-	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/warm"
 )
 
@@ -31,19 +28,17 @@ func (m *machine) settleTolls() error {
 	return nil
 }
 
-// storeTolls leaves each router its toll, and its uplink if it would have measured that. It still measures again as it starts.
+// storeTolls leaves each router its toll.
 func (m *machine) storeTolls() error {
 	if !m.Tolled {
 		return nil
 	}
-	mesh := friendmap.New(m.w, node.LinkCost)
-	mesh.Levy(m.tolls)
+	levy := warm.NewLevy(m.w, m.tolls)
 	return m.eachRouter(func(r *router) error {
-		measured := 0
-		if m.w.UnknownUplinks {
-			measured = m.w.KnownKbit(m.ends[r.id])
+		state, err := levy.State(r.id, nil)
+		if err != nil {
+			return err
 		}
-		state := node.TolledState(measured, toll.State{Toll: uint8(m.tolls[r.id]), Amid: mesh.AmidTolls(r.id)})
 		return store.WriteFile(filepath.Join(r.dir, hidingFile), state)
 	})
 }

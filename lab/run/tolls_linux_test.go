@@ -37,7 +37,7 @@ func TestATolledMeshStartsFromDisksWithTolls(t *testing.T) {
 		t.Fatal(err)
 	}
 	got, err := os.ReadFile(filepath.Join(r.dir, hidingFile))
-	want := node.TolledState(w.KnownKbit(m.ends[id]), toll.State{Toll: uint8(m.tolls[id]), Amid: true})
+	want, _ := node.WithToll(nil, w.KnownKbit(m.ends[id]), toll.State{Toll: uint8(m.tolls[id]), Amid: true})
 	if err != nil || highest < toll.Noticeable || !bytes.Equal(got, want) || node.CheckState(got) != nil {
 		t.Errorf("beside a toll of %d, a router's disk has %x (%v), want %x", highest, got, err, want)
 	}

@@ -22,7 +22,7 @@ const (
 	storeName    = "claims.db"
 	slotKeysName = "slot-keys"
 	// From this many doors on, every block has all its heralds, and no router opens a door out of need.
-	warmFrom = 8 * claim.MaxHeralds
+	warmFrom = warm.EnoughDoors
 )
 
 // fillDirectories gives every router of a large mesh the records that the owners

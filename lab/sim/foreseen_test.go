@@ -35,3 +35,22 @@ func TestTheLabForeseesTheTollsThatRoutersSet(t *testing.T) {
 		t.Errorf("the routers' tolls add up to %d, and the lab's differ from them by %d in all", sum, off)
 	}
 }
+
+func TestAForeseenMeshStartsWithItsTolls(t *testing.T) {
+	long.Test(t)
+	w, err := workload.Generate(workload.NewRecipe(100, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := New(w, Options{Seed: 1, Ideal: true, Age: Foreseen, Warmup: 12 * time.Second, Hiding: node.Policy{DoorShare: 1}})
+	s.RunUntil(s.launched + 2*bootSpread)
+	sum := 0
+	for i, r := range s.routers {
+		if sum += s.Tolls[i]; r.node.Toll() != s.Tolls[i] {
+			t.Errorf("router %d has a toll of %d, want %d", i, r.node.Toll(), s.Tolls[i])
+		}
+	}
+	if sum == 0 {
+		t.Error("no router has a toll")
+	}
+}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,6 +12,20 @@ func (w *Workload) Delay(more time.Duration) {
 	for i := range w.Links {
 		w.Links[i].AToB.DelayUS += int(more.Microseconds())
 		w.Links[i].BToA.DelayUS += int(more.Microseconds())
+	}
+}
+
+// LeaveGrades multiplies the rates at which each router sends by its own factor, from 0.7 to 1.4.
+// Generated rates lie exactly on the grades to which routers round their uplinks, and real lines do not.
+func (w *Workload) LeaveGrades() {
+	random, factors := rand.New(rand.NewPCG(uint64(len(w.Routers)), uint64(len(w.Links)))), make([]float64, len(w.Routers))
+	for i := range factors {
+		factors[i] = math.Exp2(random.Float64() - 0.5)
+	}
+	for i := range w.Links {
+		l := &w.Links[i]
+		l.AToB.RateKbit = int(math.Ceil(float64(l.AToB.RateKbit) * factors[l.A]))
+		l.BToA.RateKbit = int(math.Ceil(float64(l.BToA.RateKbit) * factors[l.B]))
 	}
 }
 

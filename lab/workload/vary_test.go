@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math"
 	"reflect"
 	"testing"
 	"time"
@@ -34,5 +35,28 @@ func TestSpikesHoldTheirShareOfLinksAsOftenAndLongAsAsked(t *testing.T) {
 	}
 	if spikes < 1800 || spikes > 2100 || longest < 299*time.Millisecond || longest > 300*time.Millisecond {
 		t.Errorf("%d spikes in 1,000 s, the longest of %v", spikes, longest)
+	}
+}
+
+func TestRatesThatLeaveTheGradesKeepOneUplinkForEachRouter(t *testing.T) {
+	w, err := Generate(NewRecipe(100, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	before, moved := w.Ends(), 0
+	w.LeaveGrades()
+	for r, ends := range w.Ends() {
+		factor := float64(UplinkKbit(ends)) / float64(UplinkKbit(before[r]))
+		if factor < 0.95 || factor > 1.05 {
+			moved++
+		}
+		for i, e := range ends {
+			if by := float64(e.Out.RateKbit) / float64(before[r][i].Out.RateKbit); by < 0.7 || by > 1.42 || math.Abs(by-factor) > 0.01 {
+				t.Errorf("router %d: its uplink changed by %.2f, and a link by %.2f", r, factor, by)
+			}
+		}
+	}
+	if moved < 70 {
+		t.Errorf("only %d of 100 uplinks have moved", moved)
 	}
 }
