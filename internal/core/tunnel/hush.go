@@ -39,7 +39,7 @@ func (e *Endpoint) keepHush(now time.Duration) {
 	}
 	h.idle = true
 	for _, p := range e.peers {
-		if asks(p) || p.up && p.congestion.Rate() < 2*narrowBelow {
+		if asks(p) || p.up && p.rate() < 2*narrowBelow {
 			p.congestion.PauseUntil(now + heartbeatInterval + 2*rate.MaxBurst)
 			h.idle = h.idle && p.inFlight == 0
 		}

@@ -72,6 +72,7 @@ type router struct {
 	aliases  []netip.AddrPort
 	line     line
 	downlink *line                   // what all that it receives shares, if anything
+	inHome   map[*router]*line       // the lines to friends on this side of the uplink
 	nat      map[netip.AddrPort]bool // if set, only those we have written to get in
 	clock    time.Duration           // added to the network's time
 	drift    float64
@@ -156,7 +157,7 @@ func (n *network) check(err error) {
 	}
 }
 
-func (r *router) Fill(now time.Duration, p PeerID, buf []byte) int {
+func (r *router) Fill(_ time.Duration, p PeerID, buf []byte) int {
 	f := &r.friends[p]
 	if !f.up || len(buf) < MinPayload {
 		r.net.check(fmt.Errorf("asked to fill %d bytes, up: %v", len(buf), f.up))
@@ -173,7 +174,6 @@ func (r *router) Fill(now time.Duration, p PeerID, buf []byte) int {
 	if f.backlog > 0 {
 		r.Patient(f.leeway)
 	}
-	r.Share(now, p, func(q PeerID) int { return r.friends[q].urgent })
 	return size
 }
 
@@ -212,6 +212,11 @@ func (r *router) Send(to netip.AddrPort, data []byte) {
 
 func (r *router) transmit(d datagram) {
 	n, l := r.net, &r.line
+	for friend, near := range r.inHome {
+		if d.to == friend.address {
+			l = near
+		}
+	}
 	if n.tap != nil {
 		n.tap(d)
 	}
@@ -283,6 +288,7 @@ func (r *router) restart() {
 	r.config.Rand = rand.NewChaCha8(r.net.seed())
 	r.config.Unix = func() int64 { return 1_800_000_000 + int64((r.net.now+r.wallError)/time.Second) }
 	r.config.CutOff = func() bool { return r.cutOff }
+	r.config.Urgency = func(p PeerID) int { return 1 - min(r.friends[p].urgent, 1) }
 	r.Endpoint, r.friends, r.dead = New(r.config, r, r), [MaxPeers]friend{}, false
 }
 

@@ -99,5 +99,6 @@ func (p *peer) forgetPath(now time.Duration) {
 	p.path.overhead = ipOverhead(p.way.Address)
 	p.path.restart(now, p.sent.end)
 	p.congestion.ForgetPath(p.sent.end)
+	p.endpoint.line.Forget(p.bit())
 	p.rtt.recent = rate.WindowedMin{} // not the long minimum, or the load of the moment would show in it
 }

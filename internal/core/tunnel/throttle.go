@@ -50,7 +50,7 @@ func (p *peer) judgeCarrier(now time.Duration) {
 		limit = min(limit, c.Uplink()/streamGain)
 	}
 	stuck := p.outgoing.len() > 0 && p.outgoing.front().losses >= blackHoleLosses && !c.Crowded()
-	slow := c.Full(now) && c.Rate() < limit && (p.woken || p.resend.len() > 0)
+	slow := (c.Full(now) || p.rate() < c.Rate()) && p.rate() < limit && (p.woken || p.resend.len() > 0)
 	switch {
 	case p.endpoint.host == nil || !p.up || !stuck && !slow:
 		t.poor = max(t.poor-plainTick, 0)
@@ -66,7 +66,7 @@ func (p *peer) judgeCarrier(now time.Duration) {
 		}
 	case !stream && t.poor == poorTicks && now >= t.nextTrial:
 		t.verdict = min(max(2*t.verdict, firstVerdict), longestVerdict)
-		t.wantedFrom, t.nextTrial, t.udpRate = now, now+t.verdict, c.Rate()
+		t.wantedFrom, t.nextTrial, t.udpRate = now, now+t.verdict, p.rate()
 		if stuck {
 			t.udpRate = 0
 		}

@@ -76,6 +76,9 @@ type Config struct {
 	Unix func() int64
 	// CutOff reports whether most of the mesh is out of reach. If it is nil, the router never is; see longestWait.
 	CutOff func() bool
+	// Urgency ranks the tunnels that have something to send, for their turns in the uplink. 0 goes first, and equals take turns.
+	// If it is nil, all are equal.
+	Urgency func(PeerID) int
 	// Measure has the router measure its uplink unless that is configured. MeasuredKbit is what it last found, or 0.
 	Measure      bool
 	MeasuredKbit int

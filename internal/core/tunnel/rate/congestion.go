@@ -98,7 +98,6 @@ type Controller struct {
 	ceiling    ceiling
 	rounds     rounds
 	tolerance  tolerance
-	sharing    sharing
 	holdups    holdups
 	unread     unread
 	othersRate func(now time.Duration, asker *Controller) float64
@@ -198,14 +197,15 @@ func (c *Controller) Count(number uint64, bytes int, lost bool) {
 	}
 }
 
-// Observe takes the sample of an acknowledgement, after its packets were counted.
-func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duration) {
+// Observe takes the sample of an acknowledgement, after its packets were counted. It returns that sample for the Line.
+func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duration) Sample {
 	base := c.delay.base.Least()
 	s.queue, s.outward = c.delay.queueing(now, s)
+	s.waited = s.queue + s.Queued - s.Excused
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.Least()-base) - s.Excused
-	c.sharing.queue = s.queue + c.tolerance.delay
 	c.guessRate(s, roundTrip)
 	s.heldUp = c.holdups.explains(now, s)
+	s.queue -= max(min(s.Shared-c.tolerance.delay, s.queue), 0)
 	if s.heldUp && c.holdups.habitual(now) {
 		c.tolerance.allow(now, cushion-c.TimeFor(LeastWindow)) // a slow line has one in its last few packets
 	}
@@ -223,6 +223,10 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 	gap := s.Sent - c.lastSampled
 	outage := c.news.lostPackets > 0 && gap > outageGap && s.queue < highQueue && c.holdups.excuses(now, gap)
 	if outage || c.lastSampled < c.holdups.heardAt || c.unread.late(c.lastSampled) {
+		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
+	}
+	s.news, s.ownLoss = c.news, c.ownLoss
+	if s.Shared > lowQueue && s.queue < highQueue { // the uplink has overflowed, which is for the Line to mend
 		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
 	}
 	if s.queue > highQueue {
@@ -247,6 +251,7 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 	if c.unread.limit > 0 {
 		c.window = min(c.window, 2*c.unread.limit+urgentRoom)
 	}
+	return s
 }
 
 // guessRate takes a first rate from the time that a large packet needed, right

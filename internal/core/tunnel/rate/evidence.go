@@ -14,6 +14,11 @@ type Sample struct {
 	Trip         time.Duration // its round trip, less the time that it or the answer lay unread
 	LeastTrip    time.Duration // of the last minutes
 	queue        time.Duration // the delay that neither the path nor our burst explains
+	waited       time.Duration // the delay that the path does not explain
+	LineTotal    uint32        // the Line's, as it was sent
+	Shared       time.Duration // the queue that the Line answers for
+	news         tally         // the packets that it tells of
+	ownLoss      float64       // of its path
 	outward      time.Duration // all queues on the way there, roughly
 	heldUp       bool          // a holdup came between the sample before and this one
 	Probe        int           // its size on the wire, if it was padded to try the path

@@ -55,6 +55,14 @@ func (p *Pacer) Allows(now, burst time.Duration) bool {
 	return !p.paused
 }
 
+// waits reports whether Allows would refuse, and changes nothing.
+func (p *Pacer) waits(now, burst time.Duration) bool {
+	if p.paused {
+		return p.Backlog(now) > burst/2+p.lead
+	}
+	return p.Backlog(now) >= burst+p.lead
+}
+
 // ResumeAt leaves a quarter of the burst for the timer to be late.
 func (p *Pacer) ResumeAt(burst time.Duration) time.Duration {
 	if !p.paused {

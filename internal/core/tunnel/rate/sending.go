@@ -44,6 +44,9 @@ func (c *Controller) ResumeAt() time.Duration { return c.pacer.ResumeAt(c.burst)
 // Paused reports whether that is yet to come.
 func (c *Controller) Paused() bool { return c.pacer.paused }
 
+// Waits reports whether Allows would refuse.
+func (c *Controller) Waits(now time.Duration) bool { return c.pacer.waits(now, c.burst) }
+
 // Backlog is how long a packet that left now would wait behind ours, if the rate is right.
 func (c *Controller) Backlog(now time.Duration) time.Duration { return c.pacer.Backlog(now) }
 
