@@ -1,6 +1,6 @@
 # keyless-owner-floods-its-own-leg
 
-State: open. Rank 1. Harm: availability.
+State: fixed. Rank 1. Harm: availability.
 
 When an owner of hundreds of sites returns on an empty disk, its pages can take over a minute under a light load.
 
@@ -10,6 +10,19 @@ When an owner of hundreds of sites returns on an empty disk, its pages can take 
 
 **Cause.** Each block that lacks the present slot's keys looks for another holder after about 2 s (`block.fetchKeys`), even if it knows of none. Every search comes back down the owner's own leg, and nothing bounds them together.
 
-**What to try.** One pace for all of a router's searches, which gives way to pages. From reading, the burst also shows the owner's entry which sites belong together. No fix has been tried.
+**Did it link the sites?** Not at the entry, since a router's calls to its own blocks go by its guard, which knows them already. But once the flood had filled the leg, hellos were lost, and their retries went by a standby guard.
+That door then had the names of the owner's blocks from one guest. The test shows this on a line of 1 Mbit/s, and not on one of 20.
 
-**Test.** `node.TestABigOwnerServesALightLoadAfterLosingItsSlotKeys` is expected to fail. A page takes 54 s there. With its keys, the same owner passes.
+**Fix.** A router runs one search at a time, and rests after each that finds nobody, for twice as long each time and at most about an hour. A success ends the rest. A follower knows of another holder, so its searches need not wait for the rest.
+Each hello of a search counts as a first try, so it goes by the guard that has the tethers, and casts no doubt on a relay.
+
+| An owner of 100 blocks, in the five minutes after its return | Hellos | Standby guards that were asked for its blocks |
+| --- | --- | --- |
+| Before | 8,594 | 1 |
+| After | 112 | 0 |
+
+**Not built.** To search only where another holder is known. A router that was restored from a backup cannot tell whether the one that made the backup still runs, so that is just the case in which it would search.
+
+**Cost.** A second router from a backup gets its keys one site after another, and later if its first router was off when it began. Its first pages take two round trips until then.
+
+**Test.** `node.TestAnOwnerWithoutSlotKeysSearchesAsLittleForManyBlocksAsForOne`, `node.TestABigOwnerServesALightLoadAfterLosingItsSlotKeys` and `node.TestASecondHolderOfManyBlocksBorrowsTheKeysOfAll`.

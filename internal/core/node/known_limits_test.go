@@ -97,7 +97,9 @@ func TestABigOwnerServesALightLoadAfterARestart(t *testing.T) {
 }
 
 func TestABigOwnerServesALightLoadAfterLosingItsSlotKeys(t *testing.T) {
-	knownbug.Expect(t, "keyless-owner-floods-its-own-leg", afterABigOwnersRestart(t, true))
+	if late := afterABigOwnersRestart(t, true); late != nil {
+		t.Error(late)
+	}
 }
 
 func TestARequestThatMeetsARestartingProgramEndsSoonThoughItsOtherRouterIsOff(t *testing.T) {

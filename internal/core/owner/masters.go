@@ -5,7 +5,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
-	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/witness"
 )
 
@@ -17,10 +16,6 @@ const (
 	chancesAWeek = 14
 	// oldAfter is the age, in days from the first of its masters, at which a beacon has five days left.
 	oldAfter = claim.Days - 5
-
-	// A holder asks the others for a beacon's keys after about askIn, or after askSoon if it lacks the present slot's.
-	askIn   = time.Hour
-	askSoon = 2 * time.Second
 )
 
 // keying is a block's part in the upkeep of slot keys.
@@ -29,9 +24,8 @@ type keying struct {
 	renewAt  time.Duration
 	renewing bool // the chance at renewAt has been taken
 
-	asking *session.Stream
-	asked  int // times, under this beacon
-	askAt  time.Duration
+	asked int           // how often it has searched for this beacon's keys
+	askAt time.Duration // when it is next to, or 0 if it has no need
 }
 
 func (o *Owner) today() claim.Day { return claim.DayOf(o.Sessions.Clock.Unix()) }
@@ -78,41 +72,4 @@ func (b *block) renewal() time.Duration {
 		}
 	}
 	return b.renewAt
-}
-
-// fetchKeys asks the block's other holders for the keys of a beacon that one of them has signed. It returns when to look again.
-// A router may not know that there are others, since a backup can set one up. But it does not look for any because of a lock.
-func (b *block) fetchKeys() time.Duration {
-	o, h, now := b.o, &b.holder, b.o.loop.Now()
-	if b.asking != nil && b.asking.Err() != nil {
-		b.asking = nil
-	}
-	need := h.Keys.Need()
-	if !need.Some || need.Locked && !b.Shared {
-		b.askAt = 0
-		return sched.Never
-	}
-	if b.asking != nil {
-		return sched.Never
-	}
-	if b.askAt == 0 {
-		mean := askIn
-		if need.Present && !need.Locked {
-			mean = sched.Doubled(askSoon, b.asked, askIn)
-		}
-		b.askAt = now + sched.Around(o.rand, mean)
-	}
-	if now < b.askAt {
-		return b.askAt
-	}
-	b.asking, b.asked, b.askAt = o.Sessions.AskKeys(h), b.asked+1, 0
-	b.asking.Notify = func() { o.loop.Wake(&b.task) }
-	return sched.Never
-}
-
-func (b *block) stopAsking() {
-	if b.asking != nil {
-		b.asking.Abort()
-		b.asking = nil
-	}
 }

@@ -146,6 +146,13 @@ func (m *Manager) AskKeys(holder *Holder) *Stream {
 	return m.dialFirst(claim.Link{Block: holder.Block, Secret: holder.LinkSecret, Pass: holder.Probe}, askKeys, nil, &keySearch{keys: holder.Keys}).stream
 }
 
+// way sends each hello as a first try. Most searches find nobody, which is no reason to doubt a relay or to name the block to a standby guard.
+func (e *keySearch) way(d *dialer, _ *claim.Claim, seal func(Note) []byte) Way {
+	try := d.attempt.try()
+	try.Service, try.Retry = d.service, 0
+	return d.m.Send(d.link, try, seal)
+}
+
 func (e *keySearch) replied(d *dialer, outcome byte, rest []byte) {
 	e.search.replied(d, outcome, rest)
 	if outcome == outcomePong {

@@ -1,0 +1,98 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/harness/nodemesh"
+)
+
+// holdMany gives a router so many new blocks at once.
+func holdMany(r *nodemesh.Router, count int, shape func(i int, h nodemesh.Holding) nodemesh.Holding) (blocks []claim.Address) {
+	m := r.Mesh
+	for i := range count {
+		h := shape(i, m.Holding(m.Secret(), 1, 2))
+		r.Held, blocks = append(r.Held, h), append(blocks, h.Claim.Address(nodemesh.Network))
+		r.Node.Hold(m.Loop.Now(), h)
+	}
+	r.Flush()
+	return blocks
+}
+
+func asRestored(_ int, h nodemesh.Holding) nodemesh.Holding {
+	h.Shared = true
+	return h
+}
+
+func countReachable(r *nodemesh.Router, blocks []claim.Address) (n int) {
+	for _, block := range blocks {
+		if r.Node.Block(block).Reachable {
+			n++
+		}
+	}
+	return n
+}
+
+func awaitReachable(r *nodemesh.Router, blocks []claim.Address) {
+	r.Mesh.T.Helper()
+	r.Mesh.Must("all are reachable", promised, func() bool { return countReachable(r, blocks) == len(blocks) })
+}
+
+func TestAnOwnerWithoutSlotKeysSearchesAsLittleForManyBlocksAsForOne(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	guards, called, own := map[int]bool{}, map[int]bool{}, map[leg.Name]bool{}
+	m := learning(t, 12, 1, func(r *nodemesh.Router, f door.Fact) {
+		switch f.Kind {
+		case door.Guarded:
+			guards[r.Number] = true
+		case door.EntryVisit:
+			called[r.Number] = called[r.Number] || own[f.Name]
+		}
+	}).Start()
+	owner := m.Routers[0]
+	blocks := holdMany(owner, 100, asRestored)
+	awaitReachable(owner, blocks)
+	for _, h := range owner.Held {
+		own[leg.OpenName(&h.Claim)] = true
+	}
+	owner.Kill()
+	clear(owner.SlotKeys)
+	owner.ByteTime = 20 * nodemesh.ByteTime
+	owner.Start()
+	m.Run(5 * time.Minute)
+	if hellos := owner.Node.Counts().Hellos; hellos == 0 || hellos > 150 {
+		t.Errorf("it has sent %d hellos to its own blocks", hellos)
+	}
+	for number, named := range called {
+		if named && !guards[number] {
+			t.Errorf("router %d is not its guard, and has been asked for its blocks", number)
+		}
+	}
+}
+
+func TestASecondHolderOfManyBlocksBorrowsTheKeysOfAll(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	m := nodemesh.New(t, 6, 1).Start()
+	first, second, reader := m.Routers[0], m.Routers[4], m.Routers[2]
+	blocks := holdMany(first, 20, func(_ int, h nodemesh.Holding) nodemesh.Holding { return linked(h, []byte{1}) })
+	m.Run(10 * time.Minute)
+	for _, h := range first.Held {
+		second.Node.Hold(m.Loop.Now(), asRestored(0, h))
+	}
+	second.Flush()
+	m.Run(2 * time.Minute)
+	first.Kill()
+	m.Run(promised)
+	for _, block := range blocks {
+		reader.Follow(numberedLink(block, 1), 1).From(second, promised)
+	}
+	if trips := reader.Node.Counts().SecondTrips; trips > 0 {
+		t.Errorf("%d first pages took two trips", trips)
+	}
+}
