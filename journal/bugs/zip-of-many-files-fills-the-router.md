@@ -1,6 +1,6 @@
 # zip-of-many-files-fills-the-router
 
-State: open. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
 Publishing a ZIP of a million small files takes the router to about 400 MiB, which a small board may not have.
 
@@ -8,6 +8,10 @@ Publishing a ZIP of a million small files takes the router to about 400 MiB, whi
 
 **Cause.** `zip.NewReader` loads the archive's whole directory before the search's budget of 64 MiB applies. The file is then held back as unread.
 
-**What to try.** Give the reader of the directory a budget of its own. The same test saw 168 MiB for a ZIP with one text of 100 MB, which `search.unpack` reads into memory. No fix has been tried.
+**Fix.** At most 8 MiB of a ZIP's directory are read. A ZIP with a longer one is held back as unread, as this one was before.
 
-**Test.** `metadata.TestAZIPOfManyFilesIsExaminedInBoundedMemory` is expected to fail. Half a million files take 94 MiB there.
+**Cost.** The budget ends after 65,536 files anyway. A ZIP with fewer is now held back too if its entries take more than 8 MiB, which needs paths of about 200 letters for 30,000 files.
+
+**What stays.** The same test saw 168 MiB for a ZIP with one text of 100 MB, of which `search.unpack` reads 64 MiB into memory. That does not grow with the archive.
+
+**Test.** `metadata.TestAZIPOfManyFilesIsExaminedInBoundedMemory`. Half a million files took 94 MiB there.

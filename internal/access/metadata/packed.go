@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"slices"
 )
 
@@ -15,6 +16,8 @@ const (
 	tarMagicAt = 257
 	// zipHeader is the fixed part of what stands before each file in a ZIP.
 	zipHeader = 30
+	// mostListed bounds a ZIP's directory, which takes several times as much memory. The budget ends after 65,536 files anyway.
+	mostListed = 8 << 20
 )
 
 // unopened starts the packings that are not read: xz, LZMA, lzip, Zstandard, LZ4, compress, 7z, RAR, CAB and a ZIP in parts.
@@ -26,7 +29,7 @@ var unopened = []string{
 
 // zip reads office documents, e-books and plain archives alike.
 func (s *search) zip(head []byte, content *io.SectionReader) {
-	archive, _ := zip.NewReader(content, content.Size()) // it also complains of names, which do not matter here
+	archive := s.openZIP(content)
 	if archive == nil || !listsFirst(archive, head) {
 		s.Unread = true
 		s.ends(content)
@@ -37,9 +40,31 @@ func (s *search) zip(head []byte, content *io.SectionReader) {
 
 // zipAtEnd reads a ZIP that follows something else, such as the program that unpacks it.
 func (s *search) zipAtEnd(content *io.SectionReader) {
-	if archive, _ := zip.NewReader(content, content.Size()); archive != nil {
+	if archive := s.openZIP(content); archive != nil {
 		s.zipped(archive)
 	}
+}
+
+// openZIP returns nil for what is no ZIP, and for one whose directory is too long to be read.
+func (s *search) openZIP(content *io.SectionReader) *zip.Reader {
+	listing := &rationed{content, mostListed}
+	archive, _ := zip.NewReader(listing, content.Size()) // it also complains of names, which do not matter here
+	s.Unread = s.Unread || listing.left < 0
+	listing.left = math.MaxInt64
+	return archive
+}
+
+// rationed gives only so many bytes, from anywhere in a file.
+type rationed struct {
+	io.ReaderAt
+	left int64
+}
+
+func (r *rationed) ReadAt(p []byte, at int64) (int, error) {
+	if r.left -= int64(len(p)); r.left < 0 {
+		return 0, bytes.ErrTooLarge
+	}
+	return r.ReaderAt.ReadAt(p, at)
 }
 
 func (s *search) zipped(archive *zip.Reader) {

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"testing"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -47,10 +46,10 @@ func TestAZIPOfManyFilesIsExaminedInBoundedMemory(t *testing.T) {
 	}
 	before := inUse()
 	file := &weighed{ReaderAt: bytes.NewReader(packed.Bytes()), most: before}
-	Find("a.zip", io.NewSectionReader(file, 0, int64(packed.Len())))
-	var breach error
-	if took := (file.most - before) >> 20; took > 64 {
-		breach = fmt.Errorf("it took %d MiB", took)
+	if traces := Find("a.zip", io.NewSectionReader(file, 0, int64(packed.Len()))); !traces.Unread {
+		t.Error("it passes for examined")
 	}
-	knownbug.Expect(t, "zip-of-many-files-fills-the-router", breach)
+	if took := (file.most - before) >> 20; took > 64 {
+		t.Errorf("it took %d MiB", took)
+	}
 }
