@@ -137,6 +137,8 @@ type Block struct {
 	InPart bool `json:"in_part,omitempty"`
 	// Dark says that it is not served because most of the mesh is out of reach, and it has --stay-dark.
 	Dark bool `json:"dark,omitempty"`
+	// GuardFull says that it cannot be reached because its guard takes no more of this router's blocks.
+	GuardFull bool `json:"guard_full,omitempty"`
 	// Crowded says that within the last hour it has had more visitors than its path could carry.
 	Crowded bool `json:"crowded,omitempty"`
 	// NarrowLeg says that a router on the way to its guard has under 20 Mbit/s.

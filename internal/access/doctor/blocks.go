@@ -42,7 +42,7 @@ func Condition(b control.Block, running bool) string {
 const dark = "dark while most of the mesh is out of reach"
 
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, retired, untold, hidden, unsaved, unreachable, exposed, paused, split []string
+	var superseded, retired, untold, hidden, unsaved, excess, unreachable, exposed, paused, split []string
 	for _, b := range status.Blocks {
 		if b.Untold > 0 {
 			untold = append(untold, b.Name)
@@ -56,6 +56,8 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 			hidden = append(hidden, b.Name)
 		case connected && !b.Saved:
 			unsaved = append(unsaved, b.Name)
+		case connected && b.GuardFull:
+			excess = append(excess, b.Name)
 		case connected && !b.Serves() && !slices.ContainsFunc(b.Services, inTrouble):
 			unreachable = append(unreachable, b.Name)
 		}
@@ -87,6 +89,8 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 	if status.Untold > 0 {
 		findings = append(findings, Finding{Blocks, false, "No friend has yet stored all that you have taken back, so an older copy of this directory would undo it.", "Keep the router running, with a friend up."})
 	}
+	about(excess, true, "Readers cannot reach %s, since the router that guards your sites has no room for so many.",
+		"Unpublish sites that you no longer need, or move some to another router.")
 	about(unreachable, true, "Readers cannot reach %s just now.",
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends.")
 	for _, b := range status.Blocks {

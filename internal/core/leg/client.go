@@ -32,7 +32,8 @@ type Client struct {
 	rtt      sched.Estimator
 	tethers  map[ID]*kept
 	sum      ID
-	weight   int           // of its tethers
+	lists    keyLists
+	weight   int           // of its tethers and their lists
 	put      *Tether       // read, and waiting for its turn
 	askAt    time.Duration // when to ask again for the tethers that had no room
 	asked    int
@@ -229,6 +230,7 @@ func (c *Client) keep(t *Tether) {
 		if c.askAt == 0 {
 			c.askAt, c.asked = h.Loop.Now()+sched.Doubled(holdDown/3, c.asked, Absence), c.asked+1
 		}
+		c.tellRoom(opNoRoom, id)
 		return
 	}
 	if drop := h.Put(c, id, t); drop != nil {
@@ -237,10 +239,21 @@ func (c *Client) keep(t *Tether) {
 		}
 		c.tethers[id] = &kept{tether: t, drop: drop, putAt: c.marks}
 		c.sum.toggle(id)
-		h.tethers, c.weight = h.tethers+t.weight(), c.weight+t.weight()
+		weight := c.lists.add(t)
+		h.tethers, c.weight = h.tethers+weight, c.weight+weight
+		if c.asked > 0 {
+			c.tellRoom(opRoom, id)
+		}
 		if h.Noted != nil {
 			h.Noted(c, t)
 		}
+	}
+}
+
+// tellRoom says what has become of a put. A guest that does not read is told nothing more, or it could fill the door's memory.
+func (c *Client) tellRoom(op byte, id ID) {
+	if c.leg != nil && c.leg.channel.End.Room() > 0 {
+		c.leg.send(op, id[:])
 	}
 }
 
@@ -259,7 +272,8 @@ func (c *Client) drop(id ID) {
 	if k := c.tethers[id]; k != nil {
 		delete(c.tethers, id)
 		c.sum.toggle(id)
-		c.h.tethers, c.weight = c.h.tethers-k.tether.weight(), c.weight-k.tether.weight()
+		weight := c.lists.remove(k.tether)
+		c.h.tethers, c.weight = c.h.tethers-weight, c.weight-weight
 		k.drop()
 	}
 }

@@ -3,6 +3,7 @@ package leg
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -222,6 +223,49 @@ func TestTethersThatHadNoRoomComeOnceThereIsSome(t *testing.T) {
 	r.room = 100
 	if r.pass(10 * time.Second); before != 4 || len(r.held) != 6 {
 		t.Errorf("%d tethers at first, and then %d", before, len(r.held))
+	}
+}
+
+func TestAGuestIsToldWhichTethersHadNoRoom(t *testing.T) {
+	r := newRig(t)
+	r.room = 8
+	g := r.guest(1, 1, 2, 3, 4, 5, 6)
+	agree := func(when string) {
+		for n := 1; n <= 6; n++ {
+			if id := numbered(n).ID(); g.Refused(id) == r.held[id] {
+				t.Errorf("%s, the door has tether %d: %v, and its guest thinks otherwise", when, n, r.held[id])
+			}
+		}
+	}
+	r.pass(time.Second)
+	agree("at first")
+	g.HangUp()
+	r.pass(time.Minute)
+	agree("on a new leg")
+	r.room = 100
+	r.pass(10 * time.Minute)
+	agree("with more room")
+}
+
+func TestTethersWithOneKeyListTakeRoomForItOnce(t *testing.T) {
+	r := newRig(t)
+	r.room = 40
+	g, list := r.guest(1), strings.Repeat("k", 12<<10)
+	var ids []ID
+	for n := range 8 {
+		tether := numbered(n)
+		tether.KeyList = list
+		ids = append(ids, tether.ID())
+		g.Put(tether.ID(), tether)
+	}
+	if r.pass(time.Second); len(r.held) != 8 || r.host.tethers != 8+12 {
+		t.Errorf("%d tethers take %d places", len(r.held), r.host.tethers)
+	}
+	for _, id := range ids {
+		g.Drop(id)
+	}
+	if r.pass(time.Second); r.host.tethers != 0 {
+		t.Errorf("%d places stay taken", r.host.tethers)
 	}
 }
 

@@ -41,5 +41,41 @@ func (t *Tether) InnerAdmits(inner byte, signed []byte) bool {
 	return false
 }
 
-// weight is how much of a door's room t takes.
-func (t *Tether) weight() int { return 1 + len(t.KeyList)>>10 }
+// keyLists has one copy of each list among a guest's tethers, since all of a block's have the same.
+type keyLists map[string]*sharedList
+
+type sharedList struct {
+	list    string
+	tethers int
+}
+
+// add has t use the one copy, and returns how much more of a door's room that takes.
+func (k *keyLists) add(t *Tether) (weight int) {
+	if t.KeyList == "" {
+		return 1
+	}
+	shared := (*k)[t.KeyList]
+	if shared == nil {
+		if *k == nil {
+			*k = keyLists{}
+		}
+		shared, weight = &sharedList{list: t.KeyList}, listWeight(t.KeyList)
+		(*k)[shared.list] = shared
+	}
+	t.KeyList = shared.list
+	shared.tethers++
+	return 1 + weight
+}
+
+// remove undoes add, and returns how much room that frees.
+func (k keyLists) remove(t *Tether) (weight int) {
+	if shared := k[t.KeyList]; shared != nil {
+		if shared.tethers--; shared.tethers == 0 {
+			delete(k, shared.list)
+			weight = listWeight(shared.list)
+		}
+	}
+	return 1 + weight
+}
+
+func listWeight(list string) int { return len(list) >> 10 }

@@ -19,6 +19,7 @@ type ledger struct {
 	waiting  bool // the door has yet to say
 	again    bool // the door has asked for them all once more
 	orders   []order
+	refused  map[ID]bool // the wanted tethers for which the door has had no room
 }
 
 // tetherSet needs no map for a single tether. A guard has tens of thousands of such, and a map takes 300 bytes.
@@ -89,6 +90,7 @@ func (g *Guest) Drop(id ID) {
 		return
 	}
 	l.wanted.remove(id)
+	delete(l.refused, id)
 	l.orders = append(l.orders, order{opDrop, id})
 	l.sum.toggle(id)
 	if len(l.orders) > 4*len(l.wanted.others)+64 {
@@ -100,7 +102,24 @@ func (g *Guest) Drop(id ID) {
 // Settled reports whether a leg is up, and the door has been told of every tether.
 func (g *Guest) Settled() bool { return g.ledger.compared && len(g.ledger.orders) == 0 && g.Up() }
 
-func (l *ledger) resume(theirs ID) { l.theirs, l.compared, l.waiting = theirs, false, false }
+// Refused reports whether the door has said that it has no room for a tether.
+func (g *Guest) Refused(id ID) bool { return g.ledger.refused[id] }
+
+func (g *Guest) noteRoom(id ID, kept bool) {
+	switch l := &g.ledger; {
+	case kept || l.wanted.get(id) == nil:
+		delete(l.refused, id)
+	case l.refused == nil:
+		l.refused = map[ID]bool{id: true}
+	default:
+		l.refused[id] = true
+	}
+}
+
+// resume begins a new leg, on which the door is offered again all that it lacks.
+func (l *ledger) resume(theirs ID) {
+	l.theirs, l.compared, l.waiting, l.refused = theirs, false, false, nil
+}
 
 func (l *ledger) restate() {
 	l.orders = []order{{op: opMark}}

@@ -6,9 +6,12 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
+	"lanternwick.org/wick/internal/harness/virtual"
 )
 
 // holdMany gives a router so many new blocks at once.
@@ -94,5 +97,42 @@ func TestASecondHolderOfManyBlocksBorrowsTheKeysOfAll(t *testing.T) {
 	}
 	if trips := reader.Node.Counts().SecondTrips; trips > 0 {
 		t.Errorf("%d first pages took two trips", trips)
+	}
+}
+
+func TestOnlyTheFirstStartWaitsForTheOpenersOfLinks(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	m := nodemesh.New(t, 8, 1)
+	owner, site := m.Routers[0], revoking(m, 120)
+	owner.Held = append(owner.Held, site)
+	owner.Adjust = func(c *node.Config) {
+		c.Work = func(job, done func()) { // as on a board that needs 40 s for them all
+			job()
+			started := owner.Node
+			virtual.At(&m.Loop, m.Loop.Now()+1300*time.Millisecond, func() {
+				if started == nil || started == owner.Node {
+					done()
+					owner.Flush()
+				}
+			})
+		}
+	}
+	m.Start().Run(time.Minute)
+	afterRestart := func() time.Duration {
+		owner.Kill()
+		owner.Start()
+		return m.Routers[4].Follow(firstLinkOf(site), 1).From(owner, 2*time.Minute)
+	}
+	if took := afterRestart(); took > promised/3 {
+		t.Errorf("a page took %v", took)
+	}
+	owner.Openers[len(owner.Openers)/2]++
+	if took := afterRestart(); took < promised {
+		t.Errorf("a page took only %v, so damaged openers were used", took)
+	}
+	owner.Node.Release(m.Loop.Now(), firstLinkOf(site).Block)
+	if owner.Flush(); len(owner.Openers) > len(keylist.Opener{}) {
+		t.Errorf("%d bytes of openers outlast their site", len(owner.Openers))
 	}
 }

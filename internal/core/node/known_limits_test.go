@@ -36,9 +36,7 @@ func TestAnOwnerOfThousandsOfLinksAnswersSoonAfterItsStart(t *testing.T) {
 		owner.Held = append(owner.Held, revoking(m, 750))
 	}
 	owner.Start()
-	page := m.Routers[4].Follow(firstLinkOf(owner.Held[0]), 1)
-	page.From(owner, time.Minute)
-	knownbug.Expect(t, "restart-waits-for-every-link", page.Late())
+	m.Routers[4].Follow(firstLinkOf(owner.Held[0]), 1).From(owner, promised)
 }
 
 func TestANewSiteThatIsCalledReachableAnswersHoweverManyItsOwnerHas(t *testing.T) {
@@ -59,7 +57,9 @@ func TestANewSiteThatIsCalledReachableAnswersHoweverManyItsOwnerHas(t *testing.T
 		owner.Hold(site) // which waits until it is called saved and reachable
 		breach = reader.Follow(firstLinkOf(site), 1).Late()
 	}
-	knownbug.Expect(t, "full-guard-leaves-new-sites-dark", breach)
+	if breach != nil {
+		t.Error(breach)
+	}
 }
 
 // afterABigOwnersRestart returns the first late page of a load that fills a third of the owner's leg.

@@ -19,7 +19,7 @@ func TestABlockWithManyLinksKeepsItsInnerGate(t *testing.T) {
 			h.Passes = append(h.Passes, claim.Pass{byte(n), byte(n >> 8)})
 		}
 		r.hold(h)
-		r.Pass(keylist.MaxLinks * openerGap)
+		r.Pass(keylist.MaxLinks * openerRest)
 		return tetherAt(r.doors[0], h).KeyList != ""
 	}
 	if !gated(keylist.MaxLinks - 1) {

@@ -137,8 +137,9 @@ func (b *block) believes(bulletin leg.Bulletin) bool {
 	return b.Secret == claim.Secret{} || slices.ContainsFunc(hellos, func(hello []byte) bool { return b.o.Sessions.WouldAdmit(&b.holder, hello) })
 }
 
+// testable takes no account of a guard's word that it is full, with which it could otherwise escape every test.
 func (b *block) testable() bool {
-	return b.legs() == 2 && b.spread && b.reachable() && len(b.servingHeralds()) > 0
+	return b.legs() == 2 && b.spread && !b.hides() && slices.ContainsFunc(b.tethers, (*tether).offered) && len(b.servingHeralds()) > 0
 }
 
 func (b *block) servingHeralds() []claim.Address {

@@ -111,7 +111,7 @@ func (d *Daemon) blockStatus(b *home.Block) control.Block {
 	if b.Standing == home.Held {
 		held := d.node.Block(b.Address)
 		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded
-		status.Crowded, status.Dark = held.Crowded, held.Dark
+		status.Crowded, status.Dark, status.GuardFull = held.Crowded, held.Dark, held.NoRoom
 		status.DepotBytes, status.DepotRefused, status.NarrowLeg = held.InDepot, held.NoDepot, held.NarrowLeg
 	}
 	return status
