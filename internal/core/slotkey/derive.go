@@ -43,32 +43,51 @@ func (v *Vault) takeSecret(t *term, secret *Secret) {
 	v.Loop.Wake(&v.task)
 }
 
-// derive starts on the keys that are needed soonest, if they are due.
-func (v *Vault) derive() {
-	var next *term
-	size := v.Scheme.KeySize()
+// nextToDerive returns the most pressing term whose next key is due, or else when one will be.
+func (v *Vault) nextToDerive() (next *term, due time.Duration) {
+	now, present, size := max(v.Loop.Now(), v.restUntil), v.present(), v.Scheme.KeySize()
+	// The secret of a term that has begun is about to go, so those take turns, and each gets its nearest keys. The others
+	// have days, and go one after another, since each has all its keys in memory until it is whole.
+	pressing := func(t *term) time.Duration {
+		if t.First <= present+1 {
+			return t.pace.due(t.until(size)) - sched.Never
+		}
+		return t.pace.began
+	}
+	due = sched.Never
 	for _, t := range v.terms {
-		if v.derives(t) && t.unwanted == 0 && t.from < t.End && (next == nil || t.pace.due(t.until(size)) < next.pace.due(next.until(size))) {
-			next = t
+		if !v.derives(t) || t.unwanted != 0 || t.from >= t.End {
+			continue
+		}
+		at := max(t.pace.due(t.until(size)), now)
+		if at < due || at == due && pressing(t) < pressing(next) {
+			next, due = t, at
 		}
 	}
-	if next == nil || v.derivingNow {
+	return next, due
+}
+
+// derive starts on the keys that are needed soonest, if they are due.
+func (v *Vault) derive() {
+	if v.derivingNow {
 		return
 	}
-	began, from := v.Loop.Now(), next.until(size)
-	if due := max(next.pace.due(from), v.restUntil); began < due {
+	next, due := v.nextToDerive()
+	if next == nil {
+		return
+	}
+	size, began := v.Scheme.KeySize(), v.Loop.Now()
+	if began < due {
 		v.Loop.By(&v.task, due)
 		return
 	}
+	from := next.until(size)
 	secret, count := new(next.secret), int(min(keysPerJob, next.End-from))
 	keys := make([]byte, 0, count*size)
 	v.derivingNow = true
 	v.Work(func() { keys = v.Scheme.Derive(keys, secret, from, count) }, func() {
 		if next.secret == *secret && next.until(size) == from {
-			if len(next.keys) == 0 { // so that growing leaves no copies
-				next.keys = make([]byte, 0, int(next.End-from)*size)
-			}
-			next.keys = append(next.keys, keys...)
+			next.add(keys)
 			next.unsaved = next.unsaved || v.complete(next)
 		}
 		clear(keys)

@@ -69,6 +69,14 @@ func (s *secrets) wipe() {
 
 func (s *secrets) until(keySize int) claim.Slot { return s.from + claim.Slot(len(s.keys)/keySize) }
 
+// add appends the next keys, and leaves no copy of the earlier ones behind.
+func (s *secrets) add(keys []byte) {
+	before := s.keys
+	if s.keys = append(before, keys...); cap(s.keys) != cap(before) {
+		clear(before)
+	}
+}
+
 // forget wipes the keys of the slots before one.
 func (s *secrets) forget(before claim.Slot, keySize int) {
 	if before > s.from {

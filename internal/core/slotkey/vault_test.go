@@ -402,3 +402,46 @@ func FuzzFilesGiftsAndMessages(f *testing.F) {
 		owner.mustOpen("after that", true)
 	})
 }
+
+// busyOwner has signed the beacons of so many sites that their second terms' keys take it an hour.
+func busyOwner(t *testing.T) *router {
+	long.Test(t)
+	r := newWorld(t, 1).routers[0]
+	r.cost = 50 * time.Millisecond
+	for site := range 40 {
+		r.sign(site)
+	}
+	return r
+}
+
+func TestASiteThatComesDuringABacklogGetsItsKeys(t *testing.T) {
+	r := busyOwner(t)
+	r.w.pass(30 * time.Minute)
+	site := len(r.sites)
+	r.sign(site)
+	for _, wait := range []time.Duration{5 * time.Second, time.Hour} {
+		if r.w.pass(wait); !r.opens(site) {
+			t.Errorf("after %v, it opens no hello", wait)
+		}
+	}
+}
+
+func TestKeysThatAreBeingDerivedTakeLittleMemory(t *testing.T) {
+	r, most := busyOwner(t), 0
+	for range 100 {
+		r.w.pass(time.Minute)
+		keys := 0
+		for _, term := range r.vault.terms {
+			keys += cap(term.keys) / hashSize
+		}
+		most = max(most, keys)
+	}
+	if all := len(r.sites) * claim.Days * claim.DaySlots; most > all/4 {
+		t.Errorf("memory had room for %d keys of %d", most, all)
+	}
+	for site, k := range r.keys {
+		if k.Need().Last {
+			t.Errorf("site %d lacks its second term's keys", site)
+		}
+	}
+}
