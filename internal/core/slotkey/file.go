@@ -72,7 +72,7 @@ func (s *secrets) until(keySize int) claim.Slot { return s.from + claim.Slot(len
 // add appends the next keys, and leaves no copy of the earlier ones behind.
 func (s *secrets) add(keys []byte) {
 	before := s.keys
-	if s.keys = append(before, keys...); cap(s.keys) != cap(before) {
+	if s.keys = append(s.keys, keys...); cap(s.keys) != cap(before) {
 		clear(before)
 	}
 }
