@@ -161,9 +161,13 @@ func (g *Grant) inDoubt(mesh Mesh) bool {
 }
 
 func (s *State) confirm(id string, mesh Mesh) {
+	// This comes first, since a command may confirm each of thousands of blocks, and listing the grants goes through them all.
+	if known := (Grant{Notice: s.Granted[id], History: s.Histories[id]}); known.Notice == (Notice{}) || !known.inDoubt(mesh) {
+		return
+	}
 	grants := s.Grants()
 	g := find(grants, func(g *Grant) bool { return g.id == id })
-	if g == nil || g.Notice == (Notice{}) || !g.inDoubt(mesh) {
+	if g == nil {
 		return
 	}
 	// What is within the grant would have gone with it, under no notice of its own.
