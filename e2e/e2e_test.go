@@ -27,6 +27,7 @@ import (
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
 	"lanternwick.org/wick/internal/harness/memnet"
+	"lanternwick.org/wick/internal/harness/seeded"
 )
 
 const (
@@ -96,6 +97,8 @@ func hostFor(t testing.TB) localmesh.Host {
 	case *testing.T:
 		if long.SkipHeavy() {
 			t.Skip("real processes take long")
+		} else if seeded.Searching() {
+			t.Skip("real processes have no seed")
 		}
 		test.Parallel()
 	}
@@ -128,7 +131,7 @@ func newWorldOn(t testing.TB, host localmesh.Host, routers int, links [][2]int) 
 	return w
 }
 
-// logStatuses shows what the running routers think. Their keys and doors are drawn anew each time, so a failure may never come again.
+// logStatuses shows what the running routers think. Without a seed, a failure may never come again.
 func (w *world) logStatuses() {
 	w.Logf("the test ended at %s", time.Now().UTC().Format(time.RFC3339Nano))
 	for _, r := range w.mesh {
@@ -337,9 +340,16 @@ func (w *world) dial(address string) tcpConn {
 	return conn.(tcpConn)
 }
 
+// tool runs another program. In virtual time its output is not read, since a pipe would let real time order the goroutines.
 func (w *world) tool(program string, args ...string) []byte {
 	w.Helper()
-	out, err := launch.Output(launch.Command(w.ctx, program, args...))
+	command := launch.Command(w.ctx, program, args...)
+	if _, virtual := w.TB.(bubble); virtual {
+		command.Stderr = os.Stderr
+		w.check(command.Run())
+		return nil
+	}
+	out, err := launch.Output(command)
 	w.check(err)
 	return []byte(out)
 }

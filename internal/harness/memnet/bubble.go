@@ -2,16 +2,17 @@ package memnet
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/seeded"
 )
 
-// InVirtualTime runs a test beside others, in a bubble of testing/synctest. Its clock starts at the real time, so as to agree with that of files.
+// InVirtualTime runs a test beside others, in a bubble of testing/synctest that may have a seed. Its clock starts so as to agree with that of files.
 func InVirtualTime(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	now := time.Now().Round(0)
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(now))
+	start := seeded.Start()
+	seeded.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(start))
 		test(t)
 	})
 }
