@@ -137,8 +137,12 @@ func (b *bin) load(c *mirror.Copy) error {
 	changed := b.keeper.Standing != nil && found.noteOthers(c, began) // in a member's own folder, another record is a mending's
 	b.file = info
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	b.book, b.loaded, b.unstored, b.lines, b.contact = found, true, changed || found.Version != bookVersion, nil, 0
+	runs := b.running != nil
+	b.mu.Unlock()
+	if runs { // no sighting has counted without the book, and the first holder's next word may be seconds away
+		b.keeper.notify()
+	}
 	return nil
 }
 

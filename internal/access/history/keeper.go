@@ -31,7 +31,7 @@ type Keeper struct {
 	Now func() (_ time.Time, vouched bool)
 	// Standing asks the mesh. Without it no order is taken or carried out.
 	Standing func(context.Context) Standing
-	// Notify is told that Waiting may have changed. It must not block.
+	// Notify is told that Waiting may have changed, or that Note is to be called again. It must not block.
 	Notify func()
 
 	erasing sync.Mutex // is held while versions leave a bin
