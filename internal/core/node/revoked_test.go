@@ -82,6 +82,31 @@ func TestAddingALinkHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+// A guard that has lost its tethers is given them all again, and one with the outdated key list may reach a herald last.
+func TestANewLinkIsLetInThoughTheGuardRestarts(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	m := nodemesh.New(t, 16, 1).Start()
+	owner := m.Routers[0]
+	for n := range 4 {
+		holding := m.Holding(m.Secret(), 1, 2)
+		owner.Hold(linked(holding, []byte{1}, 3))
+		block := owner.Hold(linked(holding, []byte{1, 4}, 3))
+		for _, r := range m.Routers[1:] {
+			r.Kill()
+			r.Start()
+		}
+		m.Run(10 * time.Second)
+		for _, reader := range m.Routers[8:] {
+			before := reader.Node.Counts().Retries
+			reader.Follow(numberedLink(block, 4), 1).From(owner, 3*time.Second)
+			if again := reader.Node.Counts().Retries - before; again > 1 { // the first hello fetches the list
+				t.Errorf("site %d: %d hellos were sent again", n, again)
+			}
+		}
+	}
+}
+
 func TestHoldersThatDisagreeOnLinksAreAllReached(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
