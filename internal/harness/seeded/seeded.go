@@ -133,7 +133,7 @@ func play(name string, seed uint64) (string, error) {
 	if err := os.Mkdir(folder, 0o755); err != nil {
 		return "", err
 	}
-	defer os.RemoveAll(folder)
+	defer os.RemoveAll(folder) //nolint:errcheck // the test has removed what it knew of
 	again := exec.Command(os.Args[0], "-test.run="+pattern(name), "-test.v", "-test.timeout=20m")
 	flag.Visit(func(f *flag.Flag) {
 		if f.Name == "test.short" || !strings.HasPrefix(f.Name, "test.") {

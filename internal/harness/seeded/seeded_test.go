@@ -23,8 +23,9 @@ func needsRuntime(t *testing.T) {
 // drawEverything prints all that a seed is to decide.
 func drawEverything(t *testing.T, start time.Time) {
 	time.Sleep(time.Until(start))
-	file, ready := filepath.Join(t.TempDir(), "file"), make(chan int)
+	file, ready, alsoReady := filepath.Join(t.TempDir(), "file"), make(chan int), make(chan int)
 	close(ready)
+	close(alsoReady)
 	var all sync.WaitGroup
 	for n := range 20 {
 		all.Go(func() {
@@ -35,7 +36,7 @@ func drawEverything(t *testing.T, start time.Time) {
 			select {
 			case <-ready:
 				fmt.Println("drawn: goroutines", n)
-			case <-ready:
+			case <-alsoReady:
 				fmt.Println("drawn: goroutines", -n)
 			}
 		})

@@ -1,0 +1,33 @@
+# Seeds for tests of whole routers
+
+## The problem
+
+Several hundred tests start whole routers in virtual time. Each drew new keys, doors and orders of goroutines in every run, and started at the real date. Many may fail once in a hundred runs, so a run of all checks often failed somewhere, and three changes in five were refused for that.
+A failure could not be played again either. [One](bugs/first-visit-after-an-old-disk-is-slow.md) had been repeated 400 times and guessed at twice, and its cause was not found.
+
+## What a seed decides
+
+`internal/harness/seeded` runs each such test again in a process of its own, with one thread. `.ci/overlay` changes a dozen lines of Go's library for that process alone.
+
+| Source of chance | What is done |
+| --- | --- |
+| `crypto/rand` | `cryptotest.SetGlobalRandom` |
+| `math/rand`, `select`, timers that are due together, maps | Each has a stream from the seed, which begins anew whenever the clock advances. So a stray draw has no lasting effect |
+| The order of goroutines | The system's monitor takes the thread from none for 5 s. One that becomes ready runs first 3 times in 4, and one that has changed a file gives way 1 time in 8, both by the seed. Mutexes do not measure real time |
+| Garbage collection | It runs only between the clock's steps, when all goroutines are blocked |
+| The date | It follows from the seed, and lies within one year. So fresh seeds also try midnight |
+| The times of files | Each step that uses the disk counts a millisecond from that date on |
+
+The stored seed of a test is a hash of its name. Nobody chooses it, so a change to the code draws anew for the tests that it touches, and a bug of one run in a hundred still stops one change in a hundred. But the verdict of a commit now repeats, so whoever runs the checks before a merge sees what they will say.
+
+## What failed on the way
+
+| Step | What showed | Change |
+| --- | --- | --- |
+| No preemption | A test took 61 s in place of 1, since a command waited in the kernel for a lock that a router held | Waiting for a file's lock gives way to other goroutines |
+| Files' times a thousand times closer to the start than in real time | Two writes a minute apart in virtual time fell into one millisecond, and `TestACopyHasNoHistoryFromItsFoldersEarlierUse` failed | A millisecond for each step. The steps' bounds are exact only since Linux 6.13 |
+| Temporary files named by the seed | Runs of one seed met in `/tmp`, and drew again: 3 endings in 4 runs | Their names have no seed, and one length |
+| `cp` with its output in a pipe | Real time decided when the pipe was read | In virtual time, a program's output is not read |
+| A process for each bubble | A test with 40 bubbles was played 40 times | A process for each test |
+
+Files that carry the virtual time itself would be truer. That was not tried, since every test would then run under other conditions than with a plain `go test`.
