@@ -18,6 +18,8 @@ const (
 	SilentAfter = 14 * time.Second
 	// SearchPause is about how long a follower that has just returned waits after a look.
 	SearchPause = lookEvery / 8
+	// usualSearch is when that follower has ended its search, unless a visit hangs.
+	usualSearch = replica.LeastSearch + 4*SearchPause
 )
 
 // LookPause is about how long a follower waits after any later look, by how long it has missed the first holder.
