@@ -160,20 +160,21 @@ func (p *poll) run() {
 	for _, l := range p.lines {
 		l.hear()
 	}
-	if p.hasSucceeded() && now >= p.nextAt {
+	agreeing := p.agreeing()
+	if p.hasSucceeded(agreeing) && now >= p.nextAt {
 		p.beginRound()
 	}
 	next := min(p.wantedAt+askFor+lookEvery, p.nextAt)
-	if !p.hasSucceeded() {
-		p.askMore()
+	if !p.hasSucceeded(agreeing) {
+		p.askMore(agreeing)
 		next = now + lookEvery
 	}
 	p.Loop.At(&p.task, next)
 }
 
-// hasSucceeded reports whether enough doors have agreed in the present round.
-func (p *poll) hasSucceeded() bool {
-	return len(slices.DeleteFunc(p.agreeing(), func(l *line) bool { return l.agreedAt < p.began })) >= p.Many
+// hasSucceeded reports whether enough of the agreeing doors have agreed in the present round.
+func (p *poll) hasSucceeded(agreeing []*line) bool {
+	return len(slices.DeleteFunc(slices.Clone(agreeing), func(l *line) bool { return l.agreedAt < p.began })) >= p.Many
 }
 
 func (p *poll) beginRound() {
@@ -186,8 +187,8 @@ func (p *poll) beginRound() {
 }
 
 // askMore asks those doors whose turn it is, and that have not agreed in this round.
-func (p *poll) askMore() {
-	agreeing, wanted, opened := p.agreeing(), p.Many, 0
+func (p *poll) askMore(agreeing []*line) {
+	wanted, opened := p.Many, 0
 	for _, l := range p.lines {
 		if wanted <= 0 && p.Loop.Now() < p.spreadAt {
 			break

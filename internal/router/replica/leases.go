@@ -39,18 +39,38 @@ type Question struct {
 	Revocations bool
 }
 
+// A topic is all that a question about one follower's records derives from.
+type topic struct {
+	leader             Leader
+	signpost, follower home.Key
+	serial             uint64
+}
+
 // question returns one about all records by which the holders stop each other.
+// Deriving those takes eleven keys, and a holder asks several times a second, so it keeps the last for each follower.
 func (s *State) question(follower home.Key) Question {
-	token := claim.Derive(s.Leader.Seal, "wick arbiters token 1", follower[:])
 	p := s.panelOf(follower)
-	q := Question{
-		Doors: p.Doors, Token: arbiter.Token(token[:]), Signpost: s.Leader.Signpost.Block,
-		Notices: []home.Notice{s.noticeAt(s.signpostID, mergedLabel), s.noticeAt(s.signpostID, passedLabel), s.left(follower, p.Serial)},
+	about, last := topic{s.Leader, s.signpostID, follower, p.Serial}, s.questions[follower]
+	if last.topic != about {
+		last = derivedQuestion{about, Question{Token: s.token(follower), Signpost: s.Leader.Signpost.Block}}
+		last.Notices = []home.Notice{s.noticeAt(s.signpostID, mergedLabel), s.noticeAt(s.signpostID, passedLabel), s.left(follower, p.Serial)}
+		for _, label := range outranLabels {
+			last.Notices = append(last.Notices, s.noticeAt(s.signpostID, label))
+		}
+		s.questions = with(s.questions, follower, last)
 	}
-	for _, label := range outranLabels {
-		q.Notices = append(q.Notices, s.noticeAt(s.signpostID, label))
-	}
-	return q
+	last.Doors = p.Doors
+	return last.Question
+}
+
+type derivedQuestion struct {
+	topic
+	Question
+}
+
+func (s *State) token(follower home.Key) arbiter.Token {
+	key := claim.Derive(s.Leader.Seal, "wick arbiters token 1", follower[:])
+	return arbiter.Token(key[:])
 }
 
 // ask puts a question to some lists, and returns the least that they have said. It asks no list that is out of reach.
@@ -143,7 +163,7 @@ func (s Follower) ArbitersAreTooOld() bool { return s.lease.tooOld }
 
 // hasSpread reports whether most arbiters in each of some lists have a notice that this router has.
 func (s Follower) hasSpread(notice home.Notice, lists ...arbiters) bool {
-	return s.World.Given(notice) && s.ask(Question{Token: s.question(s.Follower).Token, Notices: []home.Notice{notice}}, lists...).Agreed
+	return s.World.Given(notice) && s.ask(Question{Token: s.token(s.Follower), Notices: []home.Notice{notice}}, lists...).Agreed
 }
 
 // A receipt is what a first holder has heard from one follower's arbiters.

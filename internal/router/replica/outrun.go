@@ -74,13 +74,7 @@ func (s Follower) keepOutrunning() {
 	if s.record.stage != outrunning && s.record.stage != spreading {
 		return
 	}
-	stopped := s.record.stage == spreading && !s.before(s.record.until)
-	for _, key := range s.Followers() {
-		if s.record.stage == spreading {
-			v := s.askArbiters(key, s.question(key), s.panelOf(key).Doors)
-			stopped = stopped && v.Agreed && (v.Wait <= 0 || key == s.Follower)
-		}
-	}
+	stopped := s.record.stage == spreading && s.hasStoppedOthers()
 	isRival := func(label string) bool { return label != s.ownOutranLabel() && s.isGiven(label) }
 	switch {
 	case s.Abreast != s.signpostID: // the first holder is back, and has posted anew
@@ -93,6 +87,16 @@ func (s Follower) keepOutrunning() {
 	}
 	s.record = record{}
 	s.changed()
+}
+
+// hasStoppedOthers reports whether no follower can serve without its notice. It has all arbiters asked, whatever the first have said.
+func (s Follower) hasStoppedOthers() bool {
+	stopped := !s.before(s.record.until)
+	for _, key := range s.Followers() {
+		v := s.askArbiters(key, s.question(key), s.panelOf(key).Doors)
+		stopped = stopped && v.Agreed && (v.Wait <= 0 || key == s.Follower)
+	}
+	return stopped
 }
 
 // heedOutrun stops it at another follower's notice of outranLabel, until it has met a holder that has what the notice stands for.
