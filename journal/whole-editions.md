@@ -44,7 +44,7 @@ The model has a new invariant, **whole**: once any holder would give a file, non
 At first each of several followers gave up its earlier editions whenever its lease lapsed, and again at any message that came meanwhile. In a starved run of the audit's plan `followers`, both then seem to have refused a small file, 18 times, whose first holder was cut off 0.9 s after its edit.
 Only a lease from the first holder can follow a lapse without bringing another follower's notice, so only that now ends them.
 
-A signpost for an absent follower at first ended the earlier editions of the present ones, if it reached them before the answer to their acknowledgement. An older test then failed about one run in 30. Changed paths now only wait for that answer. That test still failed 2 runs of 890, in another way: two followers stayed stopped beside a third that served. That was not traced.
+A signpost for an absent follower at first ended the earlier editions of the present ones, if it reached them before the answer to their acknowledgement. An older test then failed about one run in 30. Changed paths now only wait for that answer. That test still failed 2 runs of 890, [in another way](bugs/two-of-three-followers-stay-stopped.md).
 
 The first plan kept "a deletion shows at once". That needs a second agreement among followers, and a deletion followed by a new file could reach two of them in different merges. It was dropped before it was built.
 Serving from the bin looked sufficient until the audit's check was read.

@@ -43,6 +43,35 @@ func TestAStepAmidAMessageEndsNoVouching(t *testing.T) {
 	}
 }
 
+// When the first holder fails, each follower says for another moment that it hears that. One that stops for that word has had the others' already.
+func TestAFollowerThatHasLostTouchGoesOnBesideOneThatServes(t *testing.T) {
+	for what, c := range map[string]struct {
+		change func(*Position)
+		serves bool
+	}{
+		"the other is acknowledged":  {func(*Position) {}, true},
+		"it is only vouched for":     {func(p *Position) { p.Trust = false }, false},
+		"it has stopped":             {func(p *Position) { p.Serving = false }, false},
+		"it lacks what this one has": {func(p *Position) { p.Seen = nil }, false},
+	} {
+		w := newWorld(2)
+		for _, step := range parseStory(t, "2; crash 2, 10s; edit a, 30s; crash 0, 10s; restart 2, 30s").steps {
+			step.do(w)
+			step.then.do(w)
+		}
+		r := w.routers[2]
+		for _, m := range r.s.Meetings {
+			other := r.s.own(m.Line)
+			other.Told = new(*other.Told)
+			c.change(other.Told)
+		}
+		r.s.LoseTouch()
+		if r.step(); r.s.Serving() != c.serves {
+			t.Errorf("%s, and this one serves: %v", what, r.s.Serving())
+		}
+	}
+}
+
 func TestAFollowerThatDoesNotServeIsNotInStep(t *testing.T) {
 	w := newWorld(1)
 	first := w.routers[0].s.AsFirst()
