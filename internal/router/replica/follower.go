@@ -50,7 +50,7 @@ func (s Follower) anotherHearsFirst() bool {
 func (s Follower) isVouchedFor() bool {
 	servesTheSame := func(m *Meeting) bool {
 		theirs := m.Theirs()
-		return !m.WithFirst && m.Merged && s.Fresh(m) && theirs.Serving && theirs.Trust && slices.Equal(theirs.Seen, s.Vector())
+		return !m.WithFirst && m.Merged && s.holds(m.HeardAt, Overdue) && theirs.Serving && theirs.Trust && slices.Equal(theirs.Seen, s.Vector())
 	}
 	return !s.Behind() && !s.Fresh(s.WithFirst()) && !s.anotherHearsFirst() && s.Meets(servesTheSame)
 }

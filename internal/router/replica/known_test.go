@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -146,4 +148,14 @@ func TestAFollowerThatRestartsAmidAnEditGoesBackToNothingThatWasShown(t *testing
 			}
 		}
 	}
+}
+
+func TestAFollowerThatAnotherHasVouchedForShowsNothingOldAfterAPause(t *testing.T) {
+	var breach error
+	if w := parseStory(t, "2; pause 2 for 30s, 8 events; edit a, 10s; pause 0 for 30s, 5 events; edit a, 2s; pause 2 for 30s, 1 events").play(); w.broken == "forward" {
+		breach = errors.New(w.detail)
+	} else if w.broken != "" {
+		t.Errorf("%s is broken: %s", w.broken, w.detail)
+	}
+	knownbug.Expect(t, "paused-follower-trusts-its-voucher", breach)
 }

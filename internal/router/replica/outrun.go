@@ -111,7 +111,8 @@ func (s Follower) heedOutrun() {
 	many := len(s.Followers()) > 2
 	vouches := func(m *Meeting) bool {
 		theirs := m.Theirs()
-		current := !many || s.outranAt == signpost && !m.sureAt.Before(s.outranSince)
+		sinceNotice := s.outranAt == signpost && !m.sureAt.Before(s.outranSince)
+		current := (!many || sinceNotice) && !m.sureAt.Before(s.NewestWay) // a word from before a pause may be of any age
 		return m.Merged && s.Fresh(m) && s.Edition().Covers(theirs.Seen...) && (m.WithFirst && theirs.Serving && current || theirs.Abreast == signpost)
 	}
 	switch {
