@@ -1,12 +1,10 @@
 package slowlines
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 	"lanternwick.org/wick/internal/harness/virtual"
@@ -79,9 +77,7 @@ func TestAnAilingEntryIsLeftThoughTheOthersAreOff(t *testing.T) {
 	nodemesh.PagesArrive(reader, owner, block, 2)
 	narrow(m.DoorOwner(entries[0]))
 	m.Run(30 * time.Second)
-	var breach error
 	if took := reader.Fetch(block, 50).From(owner, nodemesh.Promised); took > 1300*time.Millisecond {
-		breach = fmt.Errorf("a page took %v, and its reader has kept its entry: %v", took, reader.Node.Entries()[0] == entries[0])
+		t.Errorf("a page took %v, and its reader has kept its entry: %v", took, reader.Node.Entries()[0] == entries[0])
 	}
-	knownbug.Expect(t, "last-entry-is-kept-while-it-ails", breach)
 }
