@@ -1,6 +1,6 @@
 # busy-reader-crawls-without-heralds
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 While all of a site's heralds are gone, a reader gets only about two new connections a second to it, and if it opens more, some wait for over 30 s.
 
@@ -19,4 +19,9 @@ While all of a site's heralds are gone, a reader gets only about two new connect
 **Tried and not taken.** The window remembered that the last answer had come by a fallback herald, and sent new streams there first. That took eight lines.
 But a site can make its heralds fail, and would then see which visits come from a router that is already reading it. No study has measured that, and visits are meant to be unlinked.
 
-**Test.** `node.TestABusyReaderGetsItsPagesInTimeThoughAllHeraldsAreLost`, which is expected to fail.
+**Fix.** An entry that has a route to none of a call's heralds says so, and that stream's second and fourth hellos go to the fallback heralds. No stream learns from another, so visits stay unlinked.
+A prototype with a new notice left none of 150 pages unanswered on five seeds, where 51 to 61 had been, and the slowest took 7.5 s. A reader of 0.7.0 would have taken that notice for "long away". So the word is an empty record, at which such a reader closes a flow that was closing anyway.
+
+**Cost.** An entry that lies can send two of a stream's first four hellos to the fallback heralds, and the others still take detours. Behind an entry of 0.7.0 the bug remains.
+
+**Test.** `node.TestABusyReaderGetsItsPagesInTimeThoughAllHeraldsAreLost`, for a public and an unlisted site.

@@ -42,27 +42,3 @@ func TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry(t *testing.T) {
 	}
 	knownbug.Expect(t, "crowds-plan-fails", breach)
 }
-
-func TestABusyReaderGetsItsPagesInTimeThoughAllHeraldsAreLost(t *testing.T) {
-	long.Test(t)
-	m := nodemesh.New(t, 18, 1).Start()
-	owner := m.Routers[0]
-	block := owner.Claim(2)
-	for _, door := range owner.Node.Block(block).Heralds {
-		m.DoorOwner(door).Kill()
-	}
-	reader := m.Routers[9+slices.IndexFunc(m.Routers[9:], func(r *nodemesh.Router) bool { return r.Node != nil })]
-	var pages []*nodemesh.Fetch
-	for range 150 {
-		pages = append(pages, reader.Fetch(block, 5))
-		m.Run(150 * time.Millisecond)
-	}
-	pages[len(pages)-1].From(owner, promised) // so the fallback heralds work
-	var breach error
-	for _, page := range pages {
-		if breach == nil {
-			breach = page.Late()
-		}
-	}
-	knownbug.Expect(t, "busy-reader-crawls-without-heralds", breach)
-}

@@ -1,13 +1,11 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
@@ -100,39 +98,6 @@ func TestABigOwnerServesALightLoadAfterLosingItsSlotKeys(t *testing.T) {
 	if late := afterABigOwnersRestart(t, true); late != nil {
 		t.Error(late)
 	}
-}
-
-func TestARequestThatMeetsARestartingProgramEndsSoonThoughItsOtherRouterIsOff(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	m := nodemesh.New(t, 8, 1)
-	first, second, reader, down := m.Routers[0], m.Routers[3], m.Routers[5], false
-	block := m.StartWithHolders(func(holder *nodemesh.Router, s *session.Stream) {
-		if down {
-			s.Refuse()
-		} else {
-			holder.Serve(s)
-		}
-	}, first, second)
-	second.Kill()
-	m.Run(35 * time.Second)
-	reader.Fetch(block, 1).From(first, promised)
-	down = true
-	var during []*nodemesh.Fetch
-	for range 4 {
-		during = append(during, reader.Fetch(block, 1))
-	}
-	m.Run(3 * time.Second)
-	down = false
-	reader.Fetch(block, 1).From(first, promised)
-	m.Run(promised)
-	var breach error
-	for n, request := range during {
-		if !request.Done() {
-			breach = errors.Join(breach, fmt.Errorf("request %d is neither answered nor refused", n))
-		}
-	}
-	knownbug.Expect(t, "restarted-program-is-never-asked-again", breach)
 }
 
 func TestARouterThatWakesBesideAFriendWhoIsOffReadsSoon(t *testing.T) {

@@ -1,6 +1,9 @@
 package session
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Each refusal sends a stream on to the next pick. One holder can have picksEach of them, one for each of its guards.
 // The first refusal is followed by one pick more than that, which also covers three holders where 255 and 0 lead to the same.
@@ -26,6 +29,11 @@ type picks struct {
 	unheard   []byte // the picks of a new stream that no holder has replied to
 	sentOn    int    // replies that have sent the new stream on, refusals included
 	askedWide bool
+
+	// A program that has refused the stream may only be restarting, so it is asked again while the stream waits for a silent holder.
+	doubted  [8]byte       // the holder whose program was the last to refuse
+	askAgain time.Duration // when that lapses, or 0 if it stands
+	lapsed   bool
 }
 
 func (k *picks) choose(pick byte)    { k.pick = pick }
@@ -51,7 +59,15 @@ func (k *picks) noteRefusal(r refusal) {
 	}
 }
 
+// doubt has a program's refusal lapse at some time, unless that is 0.
+func (k *picks) doubt(holder [8]byte, at time.Duration) {
+	k.doubted, k.askAgain, k.lapsed = holder, at, false
+}
+
 func (k *picks) refusedBy(holder [8]byte) bool {
+	if k.lapsed && holder == k.doubted {
+		return false
+	}
 	return slices.ContainsFunc(k.refusals, func(r refusal) bool { return r.holder == holder })
 }
 
@@ -71,9 +87,18 @@ func (k *picks) hear(a *attachment, race []*attachment) {
 	})
 }
 
-// returnToUnheard takes those picks in turn that have had no reply, once there are no others.
-func (k *picks) returnToUnheard(turn uint32) {
-	if len(k.unheard) > 0 && !k.hasFurther() {
+// returnToUnheard takes those picks in turn that have had no reply, once there are no others. That of a refusal which lapses becomes one of them, and is the next.
+func (k *picks) returnToUnheard(turn uint32, now time.Duration) {
+	switch {
+	case len(k.unheard) == 0 || k.hasFurther():
+	case k.askAgain != 0 && now >= k.askAgain:
+		k.scouts, k.askAgain, k.lapsed = 0, 0, true
+		for _, r := range k.refusals { // the last counts, since heralds may have led the first past a silent holder
+			if r.holder == k.doubted {
+				k.pick = r.pick
+			}
+		}
+	default:
 		k.pick, k.scouts = k.unheard[int(turn)%len(k.unheard)], 0
 	}
 }
