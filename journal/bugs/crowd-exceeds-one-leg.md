@@ -19,7 +19,7 @@ In [`busy` among 9,000 simulated routers](../width-together.md#the-whole-load), 
 
 **Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages.
 A request that the site's program has already had cannot be refused, and took up to 124 s on a simulated leg of 1 Mbit/s that was asked for twice that. Putting all such requests first after 12 s made it 86 s.
-But 129 of 400 pages were then whole within 30 s, against 146, and the test that some pages stay quick in an overload failed.
+But 129 of 400 pages were then whole within 30 s, against 146, and the test that some pages stay quick in an overload failed. [That wait has been ended](crowd-buries-written-answers.md) since.
 
 **Test.** `node.TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks`, in virtual time, which is expected to fail.
 

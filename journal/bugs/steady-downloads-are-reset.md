@@ -1,6 +1,6 @@
 # steady-downloads-are-reset
 
-State: open. Rank 2. Harm: crash or hang.
+State: fixed. Rank 2. Harm: crash or hang.
 
 When about 300 or more downloads from one router are read slowly but steadily, some are reset, although nothing has failed.
 
@@ -12,6 +12,10 @@ When about 300 or more downloads from one router are read slowly but steadily, s
 
 **What the test needed.** On one reader, 400 downloads stayed just below the bound, and 450 that were read every 50 ms lost none. With 450 that are read in pieces of 128 kB, 22 are reset.
 
-**What to try.** Let a large step pay for the time after it, and take earned buffers back before anybody is evicted. No fix has been tried.
+**Fix.** Below `maxMemory`, a download is evicted only while some visitor waits for memory. None of the test's 450 is reset.
 
-**Test.** `session.TestAsManyDownloadsAsAHolderHasRoomForGoOnIfTheyAreReadSteadily` is expected to fail.
+**Tried and failed.** With that rule for all visitors, a flood of idle streams delayed pages by over a second, so those are still evicted early.
+
+**Cost.** Stalled downloads may hold 88 MiB, which was the bound before too, where they were cut back to 64. The first newcomer then waits for an eviction. A holder that is really full still evicts the slowest.
+
+**Test.** `session.TestAsManyDownloadsAsAHolderHasRoomForGoOnIfTheyAreReadSteadily`.

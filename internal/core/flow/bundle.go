@@ -28,6 +28,7 @@ type Bundle struct {
 	flying  map[uint32]*End // those that have bytes in the window
 	bySize  [download]int   // those bytes
 	sweptAt time.Duration
+	sized   bool // see Sized
 	task    *sched.Task
 	closed  bool
 }
@@ -136,8 +137,15 @@ func (b *Bundle) Full() bool {
 // Size returns that of the window.
 func (b *Bundle) Size() int { return b.window.Size(b.loop.Now()) }
 
+// Sized reports whether the path has been heard to carry anything, or Distrust has cut the window. Until then its size is no guide to what may wait for it.
+func (b *Bundle) Sized() bool { return b.sized }
+
 // Distrust comes before bytes that are in no hurry. They may fill only a window that has been measured.
-func (b *Bundle) Distrust() { b.window.Distrust(b.loop.Now()) }
+func (b *Bundle) Distrust() {
+	before := b.Size()
+	b.window.Distrust(b.loop.Now())
+	b.sized = b.sized || b.Size() < before
+}
 
 // Hear takes reports from the far end of a path whose round trip, with no queue, is trip.
 func (b *Bundle) Hear(reports []Report, trip time.Duration) {
@@ -147,6 +155,7 @@ func (b *Bundle) Hear(reports []Report, trip time.Duration) {
 			arrived += e.bundled.settle(r.missing(e.bundled.upTo))
 		}
 	}
+	b.sized = b.sized || arrived > 0
 	b.window.Arrived(b.loop.Now(), arrived, trip)
 	b.loop.Wake(b.task)
 }

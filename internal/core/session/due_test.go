@@ -48,3 +48,31 @@ func TestOneReadersPicturesAreNotRefusedForReadersWhoHaveVanished(t *testing.T) 
 		}
 	}
 }
+
+func TestAVisitorThatLosesItsPlaceLateIsRefusedAndNotSentRound(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	w := newSite()
+	w.leg.mbit = 2
+	var pages []*visit
+	for step := range 55 * second {
+		w.flood(110/second, 0, page)
+		w.server.pool.pacers[w.leg.bundle].refill()
+		if step%second == 0 && step >= 5*second && step < 25*second {
+			pages = append(pages, w.page())
+		}
+		w.step(1)
+	}
+	for i, v := range pages {
+		if v.err == nil || v.took > promised {
+			t.Errorf("page %d gave %v after %v", i, v.err, v.took)
+		}
+	}
+}
+
+// refill stands for the credit that a wider leg would earn.
+func (q *pacer) refill() {
+	if q != nil {
+		q.credit = mostCredit
+	}
+}

@@ -38,11 +38,9 @@ func readSteadily(downloads, rate, seconds int) (broken, buffered int) {
 func TestAsManyDownloadsAsAHolderHasRoomForGoOnIfTheyAreReadSteadily(t *testing.T) {
 	long.Heavy(t)
 	t.Parallel()
-	var breach error
 	if broken, _ := readSteadily(450, 10_000, 90); broken > 0 {
-		breach = fmt.Errorf("%d downloads were reset", broken)
+		t.Errorf("%d downloads were reset", broken)
 	}
-	knownbug.Expect(t, "steady-downloads-are-reset", breach)
 }
 
 // A router's budget leaves 64 MiB beyond what it takes when idle, and the collector needs room beside what is in use.

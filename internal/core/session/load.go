@@ -50,6 +50,9 @@ func (v *visitor) idle() bool {
 	return !v.waiting() && !v.pipe.closed && v.pipe.err == nil && !v.cramped && v.pipe.in.Len()+v.pipe.out.Len() <= leastBuffer
 }
 
+// downloads reports whether a visitor is amid a long answer. A program that reads one slowly takes it in large steps, and seems stalled between them.
+func (v *visitor) downloads() bool { return v.pipe.err == nil && v.pipe.acked > pageSize && !v.idle() }
+
 // load returns what a visitor takes of the pool.
 func (v *visitor) load() load {
 	if v.waiting() {
@@ -60,8 +63,11 @@ func (v *visitor) load() load {
 	case v.pipe.err != nil:
 	case v.pacer != nil, !v.pipe.attached() && v.m.Loop.Now() < v.resumesBy:
 		l[backlog] = l[memory]
+		if !v.begun && v.pipe.foreseen() <= pageSize {
+			l[unbegun] = v.pipe.out.Len()
+		}
 	case v.reserved:
-		l[backlog] = pageSize
+		l[backlog], l[unbegun] = pageSize, pageSize
 	}
 	return l
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ const (
 	places  = iota // in the accept queue
 	memory         // bytes that those in service take
 	backlog        // that memory, of those whose answers wait for a leg
+	unbegun        // bytes of the first pages that a program has been asked for, and that wait for a leg
 	resources
 )
 
@@ -23,8 +25,8 @@ type load [resources]int
 
 const (
 	maxPlaces = 2048
-	// Above evictAbove, visitors that have stalled are evicted. At maxMemory none is
-	// admitted, and above it any is evicted. One group's share must exceed evictAbove.
+	// Above evictAbove, visitors that have stalled are evicted, and downloads only for the sake of one that waits.
+	// At maxMemory none is admitted, and above it any is evicted. One group's share must exceed evictAbove.
 	evictAbove = 64 << 20
 	maxMemory  = 88 << 20
 	// The oldest idle visitors, up to this much memory, outlast any flood.
@@ -32,7 +34,11 @@ const (
 	// While the answers that wait take this much, further requests wait unread, which costs far less.
 	maxBacklog = 4 << 20
 	// Late visitors wait while those answers take more than this.
-	lateBacklog = maxBacklog / 4
+	lateBacklog = maxBacklog / lateShare
+	lateShare   = 4
+	// A request that a program has had cannot be refused, so a narrow leg is given only as many pages as fill its window this often.
+	// That is a few seconds' worth. See journal/full-legs.md.
+	windowsAhead = 3
 
 	// A group gets at most this many times what is left.
 	shareGain = 4
@@ -64,6 +70,7 @@ type pool struct {
 	sending    *visitor                // whose turn it is on its leg
 	turns      []time.Duration         // when the latest visitors' answers began
 
+	calm          bool          // no visitor has asked for lateAfter, as of the last review
 	refusingUntil time.Duration // see refuse
 	crowdedAt     map[claim.Address]time.Duration
 
@@ -123,6 +130,14 @@ func (p *pool) hasRoom(from origin) bool {
 	return p.used.allows(from, memory, maxMemory) && p.used.allows(from, backlog, maxBacklog)
 }
 
+// legRoom returns how many bytes of unbegun pages may wait for a visitor's leg.
+func (v *visitor) legRoom() int {
+	if b := v.pipe.attachments[0].channel.End.Bundle(); b != nil && b.Sized() {
+		return windowsAhead * b.Size()
+	}
+	return math.MaxInt32 / shareGain
+}
+
 // floods reports whether one of a visitor's groups has half the room for the backlog.
 func (p *pool) floods(from origin) bool { return 2*p.used.own(from, backlog) > maxBacklog }
 
@@ -146,10 +161,12 @@ func (p *pool) admit(v *visitor, oldest bool) bool {
 	p.reviewSoon()
 	v.queuedAt = cmp.Or(v.queuedAt, now)
 	mayOvertake := p.overshoot.hasRoom(now-v.queuedAt) && p.used.allows(v.from, memory, maxMemory)
-	switch stale := v.late(now) && !v.due; {
+	switch stale := v.late(now) && (!v.due || p.calm); {
 	case mayOvertake && v.late(now) && p.overshoot.lasts() && p.overshoot.queued < crowd:
 		v.overtakes = true
-	case stale && !oldest && p.used.total[backlog] > lateBacklog:
+	case stale && !oldest && (p.used.total[backlog] > lateBacklog || p.used.total[unbegun] > v.legRoom()/lateShare):
+		return false
+	case p.hasRoom(v.from) && !p.used.allows(v.from, unbegun, v.legRoom()):
 		return false
 	case p.hasRoom(v.from):
 	case !stale && mayOvertake:
@@ -160,7 +177,7 @@ func (p *pool) admit(v *visitor, oldest bool) bool {
 	p.overshoot.count(v, pageSize)
 	v.become(served, now)
 	v.reserved = true
-	p.used.add(v.from, load{memory: programCost + pageSize, backlog: pageSize})
+	p.used.add(v.from, load{memory: programCost + pageSize, backlog: pageSize, unbegun: pageSize})
 	p.order.served++
 	v.m.Accept(v.stream)
 	return true
@@ -204,7 +221,7 @@ func (c *crowdCount) add(v *visitor) int {
 func (p *pool) settle(v *visitor) {
 	if v.reserved && v.begun && v.pacer == nil {
 		v.reserved = false
-		p.used.add(v.from, load{backlog: -pageSize})
+		p.used.add(v.from, load{backlog: -pageSize, unbegun: -pageSize})
 	}
 }
 
@@ -266,8 +283,9 @@ func (p *pool) shedMemory() {
 	// Above a few pages all count the same: a fast download holds much, and acks come in bursts.
 	waste := func(v *visitor) int64 { return int64(min(v.memory(), 3*pageSize)) * v.lag().Milliseconds() }
 	slices.SortStableFunc(candidates, func(a, b *visitor) int { return cmp.Compare(waste(b), waste(a)) })
+	wanted := slices.ContainsFunc(p.visitors, func(v *visitor) bool { return v.queued() && !p.used.allows(v.from, memory, maxMemory) })
 	p.shed(memory, candidates, func(v *visitor) int {
-		if v.lag() < quiet {
+		if v.lag() < quiet || v.downloads() && !wanted {
 			return maxMemory - safe
 		}
 		return evictAbove - safe
