@@ -43,7 +43,7 @@ We missed a fourth hole. While no link is stopped, the secret alone gives the co
 | --- | --- |
 | State it, and have the audit send a cookie with a wrong pass | Written and not taken, since it narrows a promise |
 | Turn slot keys off | Prepared and not taken. The front page would still have the hole |
-| An inner gate for every block | Not built. A first page would go to a herald and back once more |
+| An inner gate for every block | [Built later, and removed](bugs/wrong-pass-reads-pages.md). A first page took 40% longer |
 | Part of the pass is common to all links | Not built. A pass has 64 bits, and a revoked reader could guess the rest |
 | **The long form veils the secret with a hash of the pass** | Chosen. That form is new in this release, so no link that a release has printed changes |
 
