@@ -41,6 +41,8 @@ type Client struct {
 	forgetAt time.Duration
 	task     sched.Task
 
+	listCredit int // how many bytes of key lists short puts may still stand for
+
 	// Marks and sweeps take no turn, so all that they cost must have been paid for by puts.
 	marks, swept uint64
 }
@@ -56,7 +58,8 @@ type serverEnd struct {
 	watched *flow.End
 	lateAt  time.Duration
 
-	reporter *reporter // nil before the first visit
+	reporter   *reporter // nil before the first visit
+	takesShort bool      // the guest has been told so
 }
 
 type kept struct {
@@ -192,7 +195,9 @@ func (c *Client) read(b *serverEnd) bool {
 func (c *Client) obey(op byte, body []byte) {
 	switch op {
 	case opPut:
-		c.put = readTether(body)
+		c.put = c.readWhole(body)
+	case opPutShort:
+		c.put = c.readShort(body)
 	case opDrop:
 		if len(body) >= len(ID{}) {
 			c.drop(ID(body))
@@ -226,11 +231,7 @@ func (c *Client) keep(t *Tether) {
 		return
 	}
 	if c.weight >= h.Room()/2 {
-		// The room grows with the directory, which a big owner's tethers can outrun.
-		if c.askAt == 0 {
-			c.askAt, c.asked = h.Loop.Now()+sched.Doubled(holdDown/3, c.asked, Absence), c.asked+1
-		}
-		c.tellRoom(opNoRoom, id)
+		c.refuse(id)
 		return
 	}
 	if drop := h.Put(c, id, t); drop != nil {
@@ -248,6 +249,14 @@ func (c *Client) keep(t *Tether) {
 			h.Noted(c, t)
 		}
 	}
+}
+
+// refuse has the guest offer a tether again later. The room grows with the directory, which a big owner's tethers can outrun.
+func (c *Client) refuse(id ID) {
+	if c.askAt == 0 {
+		c.askAt, c.asked = c.h.Loop.Now()+sched.Doubled(holdDown/3, c.asked, Absence), c.asked+1
+	}
+	c.tellRoom(opNoRoom, id)
 }
 
 // tellRoom says what has become of a put. A guest that does not read is told nothing more, or it could fill the door's memory.

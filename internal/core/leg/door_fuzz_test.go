@@ -13,7 +13,7 @@ import (
 
 // A door is a stranger too. Each record also starts a branch, after the name of a visit, as a report does.
 func FuzzDoorsWords(f *testing.F) {
-	for op := range opLend + 2 {
+	for op := range opPutShort + 2 {
 		f.Add([]byte{op}, append([]byte{op}, make([]byte, len(ID{}))...), op%(branchKeep+2))
 	}
 	f.Add([]byte{}, fixed.Append(nil, &flow.Report{ID: math.MaxUint32}), branchReport)

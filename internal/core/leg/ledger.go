@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // ledger brings a door's copy of a guest's tethers up to date. A door keeps
@@ -54,13 +55,14 @@ func (s *tetherSet) remove(id ID) {
 	}
 }
 
-// sorted lists the ids in an order that says nothing of when they came.
+// sorted lists the ids in an order that says nothing of when they came. Those with one key list follow each other.
 func (s *tetherSet) sorted() []ID {
 	ids := sortedIDs(s.others)
 	if s.one != nil {
 		at, _ := slices.BinarySearchFunc(ids, s.id, compareIDs)
 		ids = slices.Insert(ids, at, s.id)
 	}
+	slices.SortStableFunc(ids, func(a, b ID) int { return strings.Compare(s.get(a).KeyList, s.get(b).KeyList) })
 	return ids
 }
 
@@ -134,7 +136,7 @@ func sortedIDs[V any](m map[ID]V) []ID {
 	return slices.SortedFunc(maps.Keys(m), compareIDs)
 }
 
-func (l *ledger) send(over *Leg) {
+func (l *ledger) send(over *clientEnd) {
 	if l.waiting {
 		return
 	}
@@ -154,11 +156,13 @@ func (l *ledger) send(over *Leg) {
 		}
 		switch o := l.orders[0]; {
 		case o.op == opDrop:
+			over.shortener.forget()
 			over.send(opDrop, o.id[:])
 		case o.op != opPut:
+			over.shortener.forget()
 			over.send(o.op, nil)
 		case l.wanted.get(o.id) != nil:
-			over.send(opPut, l.wanted.get(o.id).encode())
+			over.send(over.shortener.put(o.id, l.wanted.get(o.id)))
 		}
 		l.orders = l.orders[1:]
 	}

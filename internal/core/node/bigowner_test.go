@@ -1,14 +1,18 @@
 package node_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/slotkey"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 	"lanternwick.org/wick/internal/harness/virtual"
@@ -135,4 +139,72 @@ func TestOnlyTheFirstStartWaitsForTheOpenersOfLinks(t *testing.T) {
 	if owner.Flush(); len(owner.Openers) > len(keylist.Opener{}) {
 		t.Errorf("%d bytes of openers outlast their site", len(owner.Openers))
 	}
+}
+
+func TestABigOwnersSitesAnswerInTimeAllItsLife(t *testing.T) {
+	long.Heavy(t)
+	t.Parallel()
+	m := nodemesh.New(t, 16, 1)
+	owner, reader, keys := m.Routers[0], m.Routers[8], []claim.BlockKey{}
+	owner.Adjust = func(c *node.Config) { c.Hiding.Heralds = claim.MaxHeralds }
+	m.Start().Run(time.Minute)
+	owner.ByteTime = 2700 * time.Nanosecond // 3 Mbit/s
+	for range 300 {
+		keys = append(keys, m.Secret())
+	}
+	holdAll := func(shape func(site int) nodemesh.Holding) {
+		held := make([]nodemesh.Holding, len(keys))
+		for site := range keys {
+			held[site] = shape(site)
+			owner.Node.Hold(m.Loop.Now(), held[site])
+		}
+		owner.Held = held
+		owner.Flush()
+	}
+	answers := func(after string) {
+		t.Helper()
+		m.Must("it catches up", time.Minute, func() bool { return owner.Node.Directory().CaughtUp() })
+		began := m.Loop.Now()
+		var pages []*nodemesh.Fetch
+		for some := range slices.Chunk(owner.Held, 15) {
+			link := firstLinkOf(some[0])
+			m.Must("the claim spreads", promised, func() bool { return reader.Node.Directory().Holds(link.Block, &some[0].Claim) })
+			pages = append(pages, reader.Follow(link, 1))
+		}
+		for _, page := range pages {
+			page.From(owner, 4*promised)
+		}
+		if took := m.Loop.Now() - began; took > promised {
+			t.Errorf("after %s, its sites answered in %v", after, took)
+		} else {
+			t.Logf("after %s: %v", after, took)
+		}
+		m.Run(promised)
+	}
+	holdAll(func(site int) nodemesh.Holding { return linked(m.Holding(keys[site], 1, 2), []byte{1, 2}) })
+	answers("claims")
+	oldState, oldKeys := owner.State, maps.Clone(owner.SlotKeys)
+	holdAll(func(site int) nodemesh.Holding { return linked(owner.Held[site], []byte{1}, 2) })
+	answers("revocations")
+	owner.Kill()
+	owner.Start()
+	answers("a restart")
+	holdAll(func(site int) nodemesh.Holding { return linked(m.Holding(keys[site], 2, 2), []byte{1}, 2) })
+	answers("rekeys")
+	owner.Node.HeedSleep(slotkey.Imminent)
+	owner.Freeze(2 * time.Minute)
+	owner.Skew += 2 * 60
+	owner.Node.Slept(2 * time.Minute)
+	owner.Node.Directory().Resync()
+	owner.Node.HeedSleep(slotkey.Awake)
+	owner.Flush()
+	answers("a sleep")
+	owner.Kill()
+	owner.State, owner.Openers, owner.SlotKeys = oldState, nil, oldKeys
+	owner.Start()
+	answers("an old disk")
+	owner.Kill()
+	owner.Archive, owner.State, owner.Openers, owner.SlotKeys = directory.NewMemoryStore(), nil, nil, slotkey.Memory{}
+	owner.Start()
+	answers("an empty disk")
 }
