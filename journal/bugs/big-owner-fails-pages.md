@@ -10,6 +10,6 @@ Among 9,000 real routers, 359 of the 2,237 pages of one owner of 300 sites faile
 
 In another run, 30% of the routers lost power and some came back with old or empty disks. There 1,163 of 79,113 pages failed, of which 1,070 were one such owner's.
 
-**Cause.** Probably [its one leg](crowd-exceeds-one-leg.md), [its backlog](big-owner-backlog.md) and, on the empty disk, [its search for keys](keyless-owner-floods-its-own-leg.md). Each of those has a test.
+**Cause.** Probably [its one leg](crowd-exceeds-one-leg.md), [its backlog](big-owner-backlog.md) and, on the empty disk, [its search for keys](keyless-owner-floods-its-own-leg.md), which has since been fixed. Each of those has a test.
 
 **Why no test shows it.** **Real routers showed it,** but no test here runs a mesh of that size.
