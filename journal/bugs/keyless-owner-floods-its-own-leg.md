@@ -21,6 +21,8 @@ Each hello of a search counts as a first try, so it goes by the guard that has t
 | Before | 8,594 | 1 |
 | After | 112 | 0 |
 
+**A mistake on the way.** The first version did not look at a block's need again when its turn came, so a router whose lock had come back still searched. `node.TestAHolderWhoseLockHasComeBackSearchesForNoKeys` shows that.
+
 **Not built.** To search only where another holder is known. A router that was restored from a backup cannot tell whether the one that made the backup still runs, so that is just the case in which it would search.
 
 **Cost.** A second router from a backup gets its keys one site after another, and later if its first router was off when it began. Its first pages take two round trips until then.

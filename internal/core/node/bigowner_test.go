@@ -208,3 +208,28 @@ func TestABigOwnersSitesAnswerInTimeAllItsLife(t *testing.T) {
 	owner.Start()
 	answers("an empty disk")
 }
+
+func TestAHolderWhoseLockHasComeBackSearchesForNoKeys(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	m := nodemesh.New(t, 6, 1).Start()
+	owner := m.Routers[0]
+	awaitReachable(owner, holdMany(owner, 30, asRestored))
+	m.Run(20 * time.Minute)
+	owner.Kill()
+	owner.Adjust = func(c *node.Config) {
+		c.Work = func(job, done func()) { // so that the blocks are served before their keys are open
+			job()
+			virtual.At(&m.Loop, m.Loop.Now()+100*time.Millisecond, func() {
+				done()
+				owner.Flush()
+			})
+		}
+	}
+	owner.Start()
+	m.Run(time.Minute)
+	before := owner.Node.Counts().Hellos
+	if m.Run(20 * time.Minute); owner.Node.Counts().Hellos > before {
+		t.Errorf("it has sent %d hellos", owner.Node.Counts().Hellos-before)
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/slotkey"
 )
 
 // A holder asks the others for a beacon's keys after about askIn, or after askSoon if it lacks the present slot's.
@@ -25,12 +26,15 @@ type seeker struct {
 	task      sched.Task
 }
 
+// seeks reports whether a need is worth a search. A router may not know that there are other holders,
+// since a backup can set one up. But it does not look for any because of a lock.
+func (b *block) seeks(need slotkey.Need) bool { return need.Some && (b.Shared || !need.Locked) }
+
 // planSearch says when the block would like to ask its other holders for the keys of a beacon that one of them has signed.
-// A router may not know that there are others, since a backup can set one up. But it does not look for any because of a lock.
 func (b *block) planSearch() {
 	o, need := b.o, b.holder.Keys.Need()
 	switch {
-	case !need.Some || need.Locked && !b.Shared:
+	case !b.seeks(need):
 		b.askAt = 0
 	case b.askAt == 0 && o.seeker.block != b:
 		mean := askIn
@@ -86,6 +90,9 @@ func (s *seeker) run() {
 	case next == nil:
 	case o.loop.Now() < s.due(next):
 		o.loop.At(&s.task, s.due(next))
+	case !next.seeks(next.holder.Keys.Need()): // its lock has come back meanwhile
+		next.askAt = 0
+		o.loop.Wake(&s.task)
 	default:
 		next.asked, next.askAt = next.asked+1, 0
 		s.block, s.search = next, o.Sessions.AskKeys(&next.holder)
