@@ -55,6 +55,7 @@ func generateCommand() *cobra.Command {
 	flags.Uint64Var(&recipe.Seed, "seed", recipe.Seed, "the same seed and flags give the same file")
 	flags.Float64Var(&recipe.ObserverShare, "observers", recipe.ObserverShare, "share of routers that collude")
 	flags.Float64Var(&recipe.BlocksEach, "blocks-each", recipe.BlocksEach, "blocks per router")
+	flags.IntVar(&recipe.Apart, "apart", 0, "give each of this many of the busiest blocks a router that holds no busier one, as in Lanternwick's own workloads")
 	flags.Float64Var(&load, "load", 1, "fetches per router, as a multiple of Lanternwick's")
 	flags.Float64Var(&churn, "churn", 1, "faults per router, as a multiple of Lanternwick's")
 	flags.IntVar(&recipe.LoneFailures, "lone-failures", 0, "failures 35 s apart, before the churn")

@@ -28,6 +28,7 @@ type Recipe struct {
 	Seed          uint64
 	ObserverShare float64
 	BlocksEach    float64 // per router
+	Apart         int     // so many of the busiest blocks each have a router that holds no busier one
 	Fetching      Millis  // how long the load and the churn last
 	Deadline      Millis  // of each fetch; the run lasts that much longer
 	FetchesPerS   float64 // per router
@@ -209,7 +210,11 @@ func (g *generator) makeBlocks() {
 		if rank > 0 && g.IntN(2) == 0 {
 			holder = g.w.Blocks[g.IntN(rank)].Holders[0]
 		}
-		for try := 0; UplinkKbit(ends[holder]) < neededKbit && try < 100; try++ {
+		suits := func(router int) bool {
+			holdsBusier := rank < g.Apart && slices.ContainsFunc(g.w.Blocks, func(b Block) bool { return slices.Contains(b.Holders, router) })
+			return UplinkKbit(ends[router]) >= neededKbit && !holdsBusier
+		}
+		for try := 0; !suits(holder) && try < 100; try++ {
 			holder = g.IntN(g.Routers)
 		}
 		block := Block{Services: g.pick([]int{1, 2, 3, 4, 8}, 64, 22, 8, 5, 1), Holders: []int{holder}}

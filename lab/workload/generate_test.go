@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/long"
@@ -39,5 +40,24 @@ func TestAGeneratedSplitHasFlapsRivalsAndAHeal(t *testing.T) {
 		if len(counts) != 4 || counts[Flap] != 10 || counts[Partition] != 1 || counts[Rival] == 0 || counts[Heal] != 1 {
 			t.Errorf("seed %d has %v", seed, counts)
 		}
+	}
+}
+
+func TestTheBusiestBlocksCanBeKeptApart(t *testing.T) {
+	routersOfBusiest := func(apart int) int {
+		recipe := NewRecipe(300, 1)
+		recipe.Apart = apart
+		w, err := Generate(recipe)
+		if err != nil {
+			t.Fatal(err)
+		}
+		routers := map[string]bool{}
+		for _, b := range w.Blocks[:20] {
+			routers[fmt.Sprint(b.Holders)] = true
+		}
+		return len(routers)
+	}
+	if usual, apart := routersOfBusiest(0), routersOfBusiest(20); usual == 20 || apart != 20 {
+		t.Errorf("the 20 busiest blocks have %d routers, and %d when they are kept apart", usual, apart)
 	}
 }
