@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/lab/warm"
 )
@@ -13,7 +14,10 @@ func (m *machine) settleTolls() error {
 	if !m.Tolled {
 		return nil
 	}
-	doors := m.sureDoors()
+	doors, addresses := map[claim.Address]int{}, m.doorAddresses()
+	for _, id := range m.sureDoors() {
+		doors[addresses[id]] = id
+	}
 	if len(doors) < warmFrom {
 		return fmt.Errorf("only %d routers are sure to open their doors, and the lab needs %d to foresee tolls", len(doors), warmFrom)
 	}

@@ -2,7 +2,9 @@ package warm
 
 import (
 	"runtime"
+	"slices"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/toll"
@@ -18,26 +20,40 @@ const (
 	tollParts = 8
 )
 
-// Tolls returns each router's toll once a mesh with these doors has settled, which takes real routers hours. All routers
+// Tolls returns each router's toll once a mesh with doors at these routers has settled, which takes real routers hours. All routers
 // step together here, by the cheapest paths on the map. The simulator's tests compare that with the routers' own keepers.
-func Tolls(w *workload.Workload, doors []int) []int {
+func Tolls(w *workload.Workload, routers map[claim.Address]int) []int {
+	doors := map[bool][]int{} // by route.Wide
+	for door, router := range routers {
+		doors[route.Wide(door)] = append(doors[route.Wide(door)], router)
+	}
 	ends, tolls := w.Ends(), make([]int, len(w.Routers))
 	for range tollSteps {
 		mesh := friendmap.New(w, node.LinkCost)
 		mesh.Levy(tolls)
-		parts := make([][]crossing, tollParts)
-		engine.Each(runtime.GOMAXPROCS(0), tollParts, func(i int) {
-			parts[i] = crossings(mesh, doors[len(doors)*i/tollParts:len(doors)*(i+1)/tollParts])
-		})
-		for r, c := range parts[0] {
-			for _, part := range parts[1:] {
-				c.add(part[r])
-			}
-			present, cheaper := c.estimate(len(ends[r]))
-			tolls[r] = toll.Next(tolls[r], present, cheaper, len(doors), w.KnownKbit(ends[r]))
+		wide, plain := allCrossings(mesh.Wide(), doors[true]), allCrossings(mesh, doors[false])
+		for r := range tolls {
+			widePresent, wideCheaper := wide[r].estimate(len(ends[r]))
+			present, cheaper := plain[r].estimate(len(ends[r]))
+			tolls[r] = toll.Next(tolls[r], present+widePresent, cheaper+wideCheaper, len(routers), w.KnownKbit(ends[r]))
 		}
 	}
 	return tolls
+}
+
+// allCrossings is crossings on all cores. It sorts the doors.
+func allCrossings(mesh *friendmap.Map, doors []int) []crossing {
+	slices.Sort(doors)
+	parts := make([][]crossing, tollParts)
+	engine.Each(runtime.GOMAXPROCS(0), tollParts, func(i int) {
+		parts[i] = crossings(mesh, doors[len(doors)*i/tollParts:len(doors)*(i+1)/tollParts])
+	})
+	for r := range parts[0] {
+		for _, part := range parts[1:] {
+			parts[0][r].add(part[r])
+		}
+	}
+	return parts[0]
 }
 
 // crossing holds the sums of route.Table.Crossing for one router.
