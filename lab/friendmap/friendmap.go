@@ -78,15 +78,15 @@ func (m *Map) Undercut(routers []int) {
 // Wide returns the same map with the costs that routes to wide doors have.
 func (m *Map) Wide() *Map {
 	wide := *m
-	wide.Links, wide.maxCost = slices.Clone(m.Links), m.maxCost+route.NarrowCost
+	wide.Links, wide.maxCost = slices.Clone(m.Links), m.maxCost+NarrowCost
 	for r := range wide.Links {
 		wide.Links[r] = slices.Clone(m.Links[r])
 	}
 	for r, narrow := range m.narrow {
 		for i := 0; narrow && i < len(m.Links[r]); i++ {
 			l := &wide.Links[r][i]
-			l.Cost += route.NarrowCost
-			wide.Links[l.To][m.Slot(l.To, r)].Back += route.NarrowCost
+			l.Cost += NarrowCost
+			wide.Links[l.To][m.Slot(l.To, r)].Back += NarrowCost
 		}
 	}
 	return &wide
@@ -163,4 +163,23 @@ func (m *Map) Tree(roots ...int) *Tree {
 		*bucket = (*bucket)[:0]
 	}
 	return t
+}
+
+// NarrowCost can be changed by the models.
+var NarrowCost = 24
+
+func (m *Map) Toward() *Map {
+	wide := *m
+	wide.Links, wide.maxCost = slices.Clone(m.Links), m.maxCost+NarrowCost
+	for r := range wide.Links {
+		wide.Links[r] = slices.Clone(m.Links[r])
+	}
+	for r, narrow := range m.narrow {
+		for i := 0; narrow && i < len(m.Links[r]); i++ {
+			l := &wide.Links[r][i]
+			l.Back += NarrowCost
+			wide.Links[l.To][m.Slot(l.To, r)].Cost += NarrowCost
+		}
+	}
+	return &wide
 }

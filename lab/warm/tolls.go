@@ -70,8 +70,12 @@ func crossings(mesh *friendmap.Map, doors []int) []crossing {
 	for r, links := range mesh.Links {
 		sums[r].pairs = make([]reached, len(links)*len(links))
 	}
+	routes := mesh
+	if All {
+		routes = mesh.Toward()
+	}
 	for _, door := range doors {
-		tree := mesh.Tree(door)
+		tree := routes.Tree(door)
 		for r, links := range mesh.Links {
 			if tree.Next[r] < 0 {
 				continue
@@ -112,4 +116,40 @@ func (c *crossing) estimate(friends int) (present, cheaper float64) {
 		}
 	}
 	return present / c.all, cheaper / c.all / route.Door{Distance: 1}.Weight()
+}
+
+var All bool
+
+func Mixed(w *workload.Workload, doors []int, plainW, wideW float64) []int {
+	var kinds [2][]int
+	for i, d := range doors {
+		kinds[i%2] = append(kinds[i%2], d)
+	}
+	ends, tolls := w.Ends(), make([]int, len(w.Routers))
+	for range tollSteps {
+		mesh := friendmap.New(w, node.LinkCost)
+		mesh.Levy(tolls)
+		wide := mesh
+		if !All {
+			wide = mesh.Wide()
+		}
+		var p, q []crossing
+		engine.Each(2, 2, func(i int) {
+			if i == 0 {
+				p = crossings(mesh, kinds[0])
+			} else {
+				q = crossings(wide, kinds[1])
+			}
+		})
+		for r := range p {
+			a, b := p[r].estimate(len(ends[r]))
+			c, d := q[r].estimate(len(ends[r]))
+			pw, ww := plainW, wideW
+			if route.Narrow(w.KnownKbit(ends[r])) && plainW == 1 {
+				ww = 0
+			}
+			tolls[r] = toll.Next(tolls[r], pw*a+ww*c, pw*b+ww*d, len(doors), w.KnownKbit(ends[r]))
+		}
+	}
+	return tolls
 }
