@@ -30,7 +30,6 @@ type Map struct {
 	Links      [][]Link
 	UplinkKbit []int
 	tolls      []int
-	narrow     []bool // by what each router knows of its uplink
 	maxCost    int
 }
 
@@ -40,7 +39,6 @@ func New(w *workload.Workload, cost CostFunc) *Map {
 	configured := make([]int, len(w.Routers))
 	for r, ends := range w.Ends() {
 		m.UplinkKbit[r], configured[r] = workload.UplinkKbit(ends), w.KnownKbit(ends)
-		m.narrow = append(m.narrow, route.Narrow(configured[r]))
 	}
 	for _, l := range w.Links {
 		minRTT := time.Duration(l.AToB.DelayUS+l.BToA.DelayUS) * time.Microsecond
@@ -63,33 +61,6 @@ func (m *Map) Levy(tolls []int) {
 			m.maxCost = max(m.maxCost, l.Cost)
 		}
 	}
-}
-
-// Undercut has some routers add only 1 to the metrics that they pass on, whatever their links and tolls. Call it after Levy.
-func (m *Map) Undercut(routers []int) {
-	for _, r := range routers {
-		m.narrow[r] = false
-		for i, l := range m.Links[r] {
-			m.Links[r][i].Cost, m.Links[l.To][m.Slot(l.To, r)].Back = 1, 1
-		}
-	}
-}
-
-// Wide returns the same map with the costs that routes to wide doors have.
-func (m *Map) Wide() *Map {
-	wide := *m
-	wide.Links, wide.maxCost = slices.Clone(m.Links), m.maxCost+NarrowCost
-	for r := range wide.Links {
-		wide.Links[r] = slices.Clone(m.Links[r])
-	}
-	for r, narrow := range m.narrow {
-		for i := 0; narrow && i < len(m.Links[r]); i++ {
-			l := &wide.Links[r][i]
-			l.Cost += NarrowCost
-			wide.Links[l.To][m.Slot(l.To, r)].Back += NarrowCost
-		}
-	}
-	return &wide
 }
 
 // AmidTolls reports whether a router has a friend whose toll it should notice.
@@ -163,23 +134,4 @@ func (m *Map) Tree(roots ...int) *Tree {
 		*bucket = (*bucket)[:0]
 	}
 	return t
-}
-
-// NarrowCost can be changed by the models.
-var NarrowCost = 24
-
-func (m *Map) Toward() *Map {
-	wide := *m
-	wide.Links, wide.maxCost = slices.Clone(m.Links), m.maxCost+NarrowCost
-	for r := range wide.Links {
-		wide.Links[r] = slices.Clone(m.Links[r])
-	}
-	for r, narrow := range m.narrow {
-		for i := 0; narrow && i < len(m.Links[r]); i++ {
-			l := &wide.Links[r][i]
-			l.Back += NarrowCost
-			wide.Links[l.To][m.Slot(l.To, r)].Cost += NarrowCost
-		}
-	}
-	return &wide
 }

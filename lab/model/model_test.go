@@ -33,16 +33,16 @@ func TestModelAgreesWithArithmetic(t *testing.T) {
 	}
 }
 
-func TestObserversWhoUndercutNameMoreOwners(t *testing.T) {
+func TestChoosingTheWiderGuardNamesMoreOwners(t *testing.T) {
 	w, err := workload.Generate(workload.NewRecipe(400, 1))
 	if err != nil {
 		t.Fatal(err)
 	}
-	hostile := defaults
-	hostile.Undercut = true
-	x, y := layOut(w, defaults, 1), layOut(w, hostile, 1)
-	if honest, hostile := x.leaks(x.guards), y.leaks(y.guards); hostile.Volume <= honest.Volume {
-		t.Errorf("honest observers get %+v, and hostile ones %+v", honest, hostile)
+	first := defaults
+	first.Wider = false
+	x, y := layOut(w, defaults, 1), layOut(w, first, 1)
+	if wider, first := x.leaks(x.guards), y.leaks(y.guards); wider.Volume <= first.Volume {
+		t.Errorf("the wider guard gives %+v, and the first %+v", wider, first)
 	}
 	for router := range w.Routers {
 		sum := 0.0

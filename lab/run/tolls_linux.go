@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/lab/warm"
 )
@@ -14,10 +13,7 @@ func (m *machine) settleTolls() error {
 	if !m.Tolled {
 		return nil
 	}
-	doors, addresses := map[claim.Address]int{}, m.doorAddresses()
-	for _, id := range m.sureDoors() {
-		doors[addresses[id]] = id
-	}
+	doors := m.sureDoors()
 	if len(doors) < warmFrom {
 		return fmt.Errorf("only %d routers are sure to open their doors, and the lab needs %d to foresee tolls", len(doors), warmFrom)
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/warm"
@@ -22,10 +21,10 @@ func TestTheLabForeseesTheTollsThatRoutersSet(t *testing.T) {
 	}
 	s := New(w, Options{Seed: 1, Ideal: true, Age: Settled, Warmup: 12 * time.Second, Hiding: node.Policy{DoorShare: 1}})
 	s.RunUntil(s.launched - time.Second)
-	doors := map[claim.Address]int{}
+	var doors []int
 	routers := s.doorRouters()
 	for _, d := range s.routers[0].node.Census().Reachable() {
-		doors[d.Address] = routers[d.Address]
+		doors = append(doors, routers[d.Address])
 	}
 	s.RunUntil(s.Warmup)
 	sum, off := 0, 0

@@ -2,9 +2,7 @@ package warm
 
 import (
 	"runtime"
-	"slices"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/toll"
@@ -20,40 +18,26 @@ const (
 	tollParts = 8
 )
 
-// Tolls returns each router's toll once a mesh with doors at these routers has settled, which takes real routers hours. All routers
+// Tolls returns each router's toll once a mesh with these doors has settled, which takes real routers hours. All routers
 // step together here, by the cheapest paths on the map. The simulator's tests compare that with the routers' own keepers.
-func Tolls(w *workload.Workload, routers map[claim.Address]int) []int {
-	doors := map[bool][]int{} // by route.Wide
-	for door, router := range routers {
-		doors[route.Wide(door)] = append(doors[route.Wide(door)], router)
-	}
+func Tolls(w *workload.Workload, doors []int) []int {
 	ends, tolls := w.Ends(), make([]int, len(w.Routers))
 	for range tollSteps {
 		mesh := friendmap.New(w, node.LinkCost)
 		mesh.Levy(tolls)
-		wide, plain := allCrossings(mesh.Wide(), doors[true]), allCrossings(mesh, doors[false])
-		for r := range tolls {
-			widePresent, wideCheaper := wide[r].estimate(len(ends[r]))
-			present, cheaper := plain[r].estimate(len(ends[r]))
-			tolls[r] = toll.Next(tolls[r], present+widePresent, cheaper+wideCheaper, len(routers), w.KnownKbit(ends[r]))
+		parts := make([][]crossing, tollParts)
+		engine.Each(runtime.GOMAXPROCS(0), tollParts, func(i int) {
+			parts[i] = crossings(mesh, doors[len(doors)*i/tollParts:len(doors)*(i+1)/tollParts])
+		})
+		for r, c := range parts[0] {
+			for _, part := range parts[1:] {
+				c.add(part[r])
+			}
+			present, cheaper := c.estimate(len(ends[r]))
+			tolls[r] = toll.Next(tolls[r], present, cheaper, len(doors), w.KnownKbit(ends[r]))
 		}
 	}
 	return tolls
-}
-
-// allCrossings is crossings on all cores. It sorts the doors.
-func allCrossings(mesh *friendmap.Map, doors []int) []crossing {
-	slices.Sort(doors)
-	parts := make([][]crossing, tollParts)
-	engine.Each(runtime.GOMAXPROCS(0), tollParts, func(i int) {
-		parts[i] = crossings(mesh, doors[len(doors)*i/tollParts:len(doors)*(i+1)/tollParts])
-	})
-	for r := range parts[0] {
-		for _, part := range parts[1:] {
-			parts[0][r].add(part[r])
-		}
-	}
-	return parts[0]
 }
 
 // crossing holds the sums of route.Table.Crossing for one router.
@@ -70,12 +54,8 @@ func crossings(mesh *friendmap.Map, doors []int) []crossing {
 	for r, links := range mesh.Links {
 		sums[r].pairs = make([]reached, len(links)*len(links))
 	}
-	routes := mesh
-	if All {
-		routes = mesh.Toward()
-	}
 	for _, door := range doors {
-		tree := routes.Tree(door)
+		tree := mesh.Tree(door)
 		for r, links := range mesh.Links {
 			if tree.Next[r] < 0 {
 				continue
@@ -116,40 +96,4 @@ func (c *crossing) estimate(friends int) (present, cheaper float64) {
 		}
 	}
 	return present / c.all, cheaper / c.all / route.Door{Distance: 1}.Weight()
-}
-
-var All bool
-
-func Mixed(w *workload.Workload, doors []int, plainW, wideW float64) []int {
-	var kinds [2][]int
-	for i, d := range doors {
-		kinds[i%2] = append(kinds[i%2], d)
-	}
-	ends, tolls := w.Ends(), make([]int, len(w.Routers))
-	for range tollSteps {
-		mesh := friendmap.New(w, node.LinkCost)
-		mesh.Levy(tolls)
-		wide := mesh
-		if !All {
-			wide = mesh.Wide()
-		}
-		var p, q []crossing
-		engine.Each(2, 2, func(i int) {
-			if i == 0 {
-				p = crossings(mesh, kinds[0])
-			} else {
-				q = crossings(wide, kinds[1])
-			}
-		})
-		for r := range p {
-			a, b := p[r].estimate(len(ends[r]))
-			c, d := q[r].estimate(len(ends[r]))
-			pw, ww := plainW, wideW
-			if route.Narrow(w.KnownKbit(ends[r])) && plainW == 1 {
-				ww = 0
-			}
-			tolls[r] = toll.Next(tolls[r], pw*a+ww*c, pw*b+ww*d, len(doors), w.KnownKbit(ends[r]))
-		}
-	}
-	return tolls
 }

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// WideMbit is what each router on a wide leg has.
+	WideMbit = 20
 	// A search tries so many doors, the first few of them behind the present first hop, since each new first hop can name the router.
 	mostTrials, trialsBehindFirst = 24, 4
 	// A door on trial has this long to answer.
@@ -75,7 +77,7 @@ func (t *Set) widen() time.Duration {
 }
 
 func (t *Set) isWide(m *Member) bool {
-	return m.Sound() && m.WidthBeyond() >= route.WideMbit && !m.scout && m.Door() != t.t.d.Self && slices.Contains(m.Starts(), m.Via)
+	return m.Sound() && m.WidthBeyond() >= WideMbit && !m.scout && m.Door() != t.t.d.Self && slices.Contains(m.Starts(), m.Via)
 }
 
 // tryAnother reports whether it has put a door on trial.

@@ -154,6 +154,34 @@ func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) 
 	reader.Fetch(block, 50).From(owner, 10*time.Second)
 }
 
+func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	m := nodemesh.New(t, 48, 2)
+	for _, r := range m.Routers {
+		r.Adjust = func(c *node.Config) {
+			c.Hiding.ForceDoor, c.UplinkKbit = true, 50_000
+			if r.Number%6 == 0 {
+				c.UplinkKbit = 45_000 // which costs a link the same
+			}
+		}
+	}
+	m.Start()
+	unequal := 0
+	for _, r := range m.Routers {
+		first, second := r.Node.DoorSets().Guards.Members()[0], r.Node.DoorSets().Guards.Members()[1]
+		if first.Width() < second.Width() {
+			t.Errorf("router %d has legs of %d and %d Mbit/s", r.Number, first.Width(), second.Width())
+		}
+		if first.Width() != second.Width() {
+			unequal++
+		}
+	}
+	if unequal < 5 {
+		t.Errorf("only %d routers had a choice", unequal)
+	}
+}
+
 func TestReadersOfADeadOwnerBackOffAndAreServedSoonAfterItsReturn(t *testing.T) {
 	long.Test(t)
 	t.Parallel()

@@ -41,8 +41,5 @@ func (n *Node) reviewUplink(now time.Duration) {
 func (n *Node) setUplink(u uplink) {
 	n.uplink = u
 	n.door.UplinkKbit, n.door.Untold, n.door.Measuring = n.UplinkKbit(), u.configured == 0, u.measuring
-	if !n.undercut {
-		n.table.SetUplink(n.loop.Now(), n.UplinkKbit())
-	}
 	n.flows.SetUplink(orAssumed(n.UplinkKbit()) / 1000)
 }

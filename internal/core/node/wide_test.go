@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/door"
-	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
@@ -76,45 +74,5 @@ func TestASearchThatFindsNoWideLegEndsAndChangesNothing(t *testing.T) {
 	nodemesh.PagesArrive(m.Routers[20], owner, block, 15)
 	if m.Until(time.Minute, func() bool { return !slices.Equal(owner.Node.Guards(), before) }) {
 		t.Errorf("it had the guards %v, and has %v", before, owner.Node.Guards())
-	}
-}
-
-func TestInALargeMeshLegsToGuardsGoRoundNarrowRoutersAndArePaddedMore(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	m := nodemesh.New(t, 120, 5)
-	for _, r := range m.Routers {
-		r.Adjust = func(c *node.Config) {
-			if c.Hiding.ForceDoor, c.UplinkKbit = true, 50_000; r.Number%4 == 0 {
-				c.Hiding.ForceDoor, c.UplinkKbit = false, 19_000 // which costs a link at most one more
-			}
-		}
-	}
-	m.Start()
-	m.Run(10 * time.Second)
-	var wideEntries int
-	var narrow [2]int
-	var padded [2]time.Duration
-	for _, r := range m.Routers {
-		sets := r.Node.DoorSets()
-		guard, entry := sets.Guards.Usable()[0], sets.Entries.Usable()[0]
-		if !route.Wide(guard.Door()) {
-			t.Errorf("router %d has a plain guard", r.Number)
-		}
-		if route.Wide(entry.Door()) {
-			wideEntries++ // its first hop leads to no plain door
-		}
-		for i, member := range []*doorset.Member{guard, entry} {
-			padded[i] += member.PaddedTrip()
-			if member.WidthBeyond() < route.WideMbit {
-				narrow[i]++
-			}
-		}
-	}
-	if wideEntries > len(m.Routers)/10 {
-		t.Errorf("%d routers have a wide entry", wideEntries)
-	}
-	if 2*narrow[0] > narrow[1] || padded[0] < padded[1]*21/20 {
-		t.Errorf("%d legs to guards are narrow and %d to entries, and they take %v and %v in all", narrow[0], narrow[1], padded[0], padded[1])
 	}
 }

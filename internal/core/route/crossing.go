@@ -17,7 +17,6 @@ const (
 // Crossing estimates how many routes pass through this router, in arbitrary units. Two doors count, by their weights,
 // if the friend towards each reaches the other through here. cheaper is the same if the router's links cost one less.
 // Only metrics enter, and each friend's only for pairs of doors that it leads to. The links have this toll in their costs.
-// The doors must be all wide or all plain.
 func (t *Table) Crossing(doors []Door, toll int) (present, cheaper float64) {
 	// By the friend that leads to some doors, the weight of those that another reaches through here.
 	var through, nearly [MaxFriends][MaxFriends]float64
@@ -43,9 +42,6 @@ func (t *Table) Crossing(doors []Door, toll int) (present, cheaper float64) {
 	for _, d := range doors {
 		all += when(d.Via != nobody, d.Weight())
 	}
-	if t.narrow && len(doors) > 0 && Wide(doors[0].Address) {
-		all /= Door{Distance: NarrowCost}.Weight() // each of them is that much further for whoever comes through here
-	}
 	return present / all, cheaper / all / math.Exp(1.0/falloff)
 }
 
@@ -61,14 +57,13 @@ func (t *Table) rise(l *link, d Door) (by int, ok bool) {
 	return int(l.cells.at(s).metric) - int(t.doors.at(s).metric), true
 }
 
-// costToUs infers what a friend adds to the routes that it takes from us. That includes its toll and any NarrowCost, of which it says nothing.
+// costToUs infers what a friend adds to the routes that it takes from us. That includes its toll, of which it says nothing.
 // It is the greatest rise that is at all common, since the friend has no reason to take a longer route.
 func (t *Table) costToUs(l *link, doors []Door, toll int) int {
-	const tolls = MaxToll + 3
-	var weights [tolls + NarrowCost]float64
+	var weights [MaxToll + 3]float64
 	least, most := max(int(l.cost)-toll-1, 1), 0.0 // the two ends may round the link's cost differently
 	for _, d := range doors {
-		if rise, ok := t.rise(l, d); ok && rise >= least && rise-least < tolls+when(Wide(d.Address), NarrowCost) {
+		if rise, ok := t.rise(l, d); ok && rise >= least && rise-least < len(weights) {
 			weights[rise-least] += d.Weight()
 			most = max(most, weights[rise-least])
 		}
@@ -83,7 +78,7 @@ func (t *Table) costToUs(l *link, doors []Door, toll int) int {
 	return least + cost
 }
 
-// FriendsToll returns the highest toll that a friend's metrics for some plain doors show.
+// FriendsToll returns the highest toll that a friend's metrics show.
 func (t *Table) FriendsToll(doors []Door, toll int) (most int) {
 	for _, l := range t.links {
 		most = max(most, t.costToUs(l, doors, toll)-(int(l.cost)-toll))
@@ -96,7 +91,7 @@ func (t *Table) FriendsToll(doors []Door, toll int) (most int) {
 func (t *Table) Refresh(now time.Duration) {
 	for s := range t.doors.len() {
 		if d := t.doors.at(s); d.is(advertised) {
-			if best, _ := t.best(s, d.feasible); best != unusable && t.passedOn(s, best.metric()) != d.metric {
+			if best, _ := t.best(s, d.feasible); best != unusable && best.metric() != d.metric {
 				d.set(stale)
 				t.touch(now, s)
 			}

@@ -78,15 +78,11 @@ func (k *Keeper) run() {
 		return
 	}
 	if k.paces++; k.paces%pacesPerStep == 0 {
-		wide, plain := k.Census.PoolOf(true), k.Census.PoolOf(false) // in which one member's mint of doors counts for little
-		var present, cheaper float64
-		for _, doors := range [][]route.Door{wide, plain} {
-			now, then := k.Table.Crossing(doors, int(k.Toll))
-			present, cheaper = present+now, cheaper+then
-		}
+		doors := k.Census.Pool() // in which one member's mint of doors counts for little
+		present, cheaper := k.Table.Crossing(doors, int(k.Toll))
 		next := State{
-			Toll: uint8(Next(int(k.Toll), present, cheaper, len(wide)+len(plain), k.UplinkKbit())),
-			Amid: k.Table.FriendsToll(plain, int(k.Toll)) >= Noticeable,
+			Toll: uint8(Next(int(k.Toll), present, cheaper, len(doors), k.UplinkKbit())),
+			Amid: k.Table.FriendsToll(doors, int(k.Toll)) >= Noticeable,
 		}
 		if next != k.State {
 			k.State = next
@@ -96,7 +92,7 @@ func (k *Keeper) run() {
 	k.Table.Refresh(k.Loop.Now())
 }
 
-// Next returns the toll after one step, given what route.Table.Crossing says of so many doors, both kinds added up.
+// Next returns the toll after one step, given what route.Table.Crossing says of so many doors.
 func Next(toll int, present, cheaper float64, doors, uplinkKbit int) int {
 	return step(toll, wanted(present, doors), wanted(cheaper, doors), float64(uplinkKbit))
 }

@@ -23,10 +23,10 @@ const Nobody = -1
 
 // Evidence is the pooled logs, arranged by block.
 type Evidence struct {
-	m, wideMap *friendmap.Map
-	logs       []*observe.Log
-	observer   []bool
-	until      time.Duration
+	m        *friendmap.Map
+	logs     []*observe.Log
+	observer []bool
+	until    time.Duration
 
 	blocks            []*subject                  // as asked for; the index is the caller's
 	allBlocks         []*subject                  // and those whose holders are not sought
@@ -36,14 +36,12 @@ type Evidence struct {
 	passages          []passage
 	doors             []*subject
 	subjects          map[claim.Address]*subject
-	wide              map[int]bool          // by door router: see route.Wide
-	divided           bool                  // see census.Divides
 	radii             map[int]time.Duration // by door router: the round trip that its guests pad to
-	reach             map[bool][]int32      // for wide and plain doors, by router: the metric within which it draws them
+	reach             []int32               // by router: the metric within which it draws guards and entries
 	outages           [][]Span              // by router
 	suspected         sync.Map              // crossing to []suspect
 	behindHops        sync.Map              // router to what doorsByHop returns
-	trees             sync.Map              // rooted to *friendmap.Tree
+	trees             sync.Map              // router to *friendmap.Tree
 }
 
 // subject is a block or a door.
@@ -88,7 +86,7 @@ const (
 // Pool arranges the logs and a directory for the blocks whose holders are sought, and for
 // others that are only read.
 func Pool(m *friendmap.Map, logs []*observe.Log, directory []observe.Name, blocks, others []claim.Address) *Evidence {
-	e := &Evidence{m: m, wideMap: m.Wide(), logs: logs, observer: make([]bool, m.Routers()), subjects: map[claim.Address]*subject{}, byName: map[[16]byte]*subject{}}
+	e := &Evidence{m: m, logs: logs, observer: make([]bool, m.Routers()), subjects: map[claim.Address]*subject{}, byName: map[[16]byte]*subject{}}
 	for _, address := range slices.Concat(blocks, others) {
 		e.subjects[address] = &subject{address: address, router: Nobody}
 		e.allBlocks = append(e.allBlocks, e.subjects[address])
@@ -119,7 +117,7 @@ func Pool(m *friendmap.Map, logs []*observe.Log, directory []observe.Name, block
 func (e *Evidence) editionOf(name observe.Name) *edition {
 	s := e.subjects[name.Address]
 	if s == nil && name.Door {
-		s = &subject{address: name.Address, door: true, router: Nobody}
+		s = &subject{door: true, router: Nobody}
 		e.subjects[name.Address], e.doors = s, append(e.doors, s)
 	}
 	if s == nil {
@@ -169,27 +167,10 @@ func (e *Evidence) addHearings(log *observe.Log) {
 	}
 }
 
-// mapOf returns the map with the costs of routes to wide doors, or to plain ones.
-func (e *Evidence) mapOf(wide bool) *friendmap.Map {
-	if wide {
-		return e.wideMap
-	}
-	return e.m
-}
-
-// tree returns the routes to a door's router.
-func (e *Evidence) tree(door int) *friendmap.Tree { return e.treeOnWay(door, door) }
-
-// treeOnWay returns the cheapest paths to any router, by the costs of routes to a door.
-func (e *Evidence) treeOnWay(root, door int) *friendmap.Tree {
-	type rooted struct {
-		root int
-		wide bool
-	}
-	key := rooted{root, e.wide[door]}
-	t, known := e.trees.Load(key)
+func (e *Evidence) tree(root int) *friendmap.Tree {
+	t, known := e.trees.Load(root)
 	if !known {
-		t, _ = e.trees.LoadOrStore(key, e.mapOf(key.wide).Tree(root))
+		t, _ = e.trees.LoadOrStore(root, e.m.Tree(root))
 	}
 	return t.(*friendmap.Tree)
 }

@@ -80,5 +80,5 @@ func (e *Evidence) upstream(l leg, toDoor []leg) leg {
 // leadsTo reports whether a router's route to l's door could join l before its observer.
 func (e *Evidence) leadsTo(router int, l leg) bool {
 	toDoor := e.tree(l.door).Metric
-	return e.treeOnWay(l.friend, l.door).Metric[router]+toDoor[l.friend]-toDoor[router] <= maxDetour/2
+	return e.tree(l.friend).Metric[router]+toDoor[l.friend]-toDoor[router] <= maxDetour/2
 }

@@ -155,7 +155,7 @@ func (e *Evidence) guardsOf(legs []sample, downloads []download) (guards []guard
 
 // doorsBehind returns the doors' routers whose flows could first meet an observer at a crossing.
 func (e *Evidence) doorsBehind(c crossing) tally {
-	odds, toDoor, toFriend := tally{}, e.tree(c.door).Metric, e.treeOnWay(c.friend, c.door).Metric
+	odds, toDoor, toFriend := tally{}, e.tree(c.door).Metric, e.tree(c.friend).Metric
 	for router := range e.radii {
 		if detour := toFriend[router] + toDoor[c.friend] - toDoor[router]; detour <= maxDetour {
 			odds[router] = math.Exp(-float64(detour) / detourScale)
@@ -217,19 +217,19 @@ const (
 // among the nearest doors or the nearest few behind one friend, and most lie behind that friend.
 func (e *Evidence) drawing(router int, guards []guardSeen) float64 {
 	const leastChoice, astray, otherFriend = 4, 0.001, 0.15
-	total, reach := 0.0, e.reach[true][router]
+	total := 0.0
 	for hop, doors := range e.doorsByHop(router) {
-		inPool := sort.Search(len(doors), func(i int) bool { return e.tree(doors[i]).Metric[router] > reach })
+		inPool := sort.Search(len(doors), func(i int) bool { return e.tree(doors[i]).Metric[router] > e.reach[router] })
 		choice := min(max(inPool, leastChoice+len(guards)-1), len(doors))
-		edge := max(e.tree(doors[choice-1]).Metric[router], reach)
+		edge := max(e.tree(doors[choice-1]).Metric[router], e.reach[router])
 		chance := float64(inPool) + astray
 		for _, g := range guards {
 			metric := e.tree(g.door).Metric
-			detour := metric[hop] + int32(e.mapOf(e.wide[g.door]).Link(router, hop).Cost) - metric[router]
+			detour := metric[hop] + int32(e.m.Link(router, hop).Cost) - metric[router]
 			beyond := max(0, metric[router]-edge-claim.MaxHeight/2)
 			fit := math.Exp(-float64(2*detour+beyond)/detourScale) / float64(choice)
 			if len(guards) > 1 {
-				fit = max(fit, otherFriend*math.Exp(-float64(max(0, metric[router]-reach-claim.MaxHeight))/detourScale)/leastChoice)
+				fit = max(fit, otherFriend*math.Exp(-float64(max(0, metric[router]-e.reach[router]-claim.MaxHeight))/detourScale)/leastChoice)
 			}
 			if g.door == hop || g.door == router {
 				fit = 0 // a friend's door is not drawn
@@ -241,7 +241,7 @@ func (e *Evidence) drawing(router int, guards []guardSeen) float64 {
 	return math.Log(total)
 }
 
-// doorsByHop returns the routers of the possible guards that lie behind each of a router's friends, nearest first.
+// doorsByHop returns the doors' routers that lie behind each of a router's friends, nearest first.
 func (e *Evidence) doorsByHop(router int) map[int][]int {
 	if known, ok := e.behindHops.Load(router); ok {
 		return known.(map[int][]int)
@@ -251,7 +251,7 @@ func (e *Evidence) doorsByHop(router int) map[int][]int {
 		return cmp.Or(cmp.Compare(e.tree(a).Metric[router], e.tree(b).Metric[router]), a-b)
 	}) {
 		const enough = 64
-		if hop := int(e.tree(door).Next[router]); hop >= 0 && hop != door && (e.wide[door] || !e.divided) && len(byHop[hop]) < enough {
+		if hop := int(e.tree(door).Next[router]); hop >= 0 && hop != door && len(byHop[hop]) < enough {
 			byHop[hop] = append(byHop[hop], door)
 		}
 	}

@@ -88,7 +88,7 @@ func (e *Evidence) findSuspects(c crossing) (suspects []suspect) {
 	if !unseen {
 		link = e.m.Link(c.friend, c.observer)
 	}
-	e.mapOf(e.wide[c.door]).Explore(c.friend, func(p friendmap.Path) bool {
+	e.m.Explore(c.friend, func(p friendmap.Path) bool {
 		detour := p.Cost + int(toDoor[c.friend]-toDoor[p.End])
 		if e.observer[p.End] || detour > maxDetour || unseen && p.RTT > e.radii[c.door] {
 			return false

@@ -6,7 +6,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/lab/friendmap"
 )
 
@@ -93,10 +92,8 @@ func (e *Evidence) bestFit(misfits []float64, mayObserve bool) int {
 
 // locateDoors places each door on the map, and so each beacon's heralds.
 func (e *Evidence) locateDoors() {
-	byMetric := map[bool]*locator{false: newLocator(e.m, e.observer), true: newLocator(e.wideMap, e.observer)}
-	for i, router := range each(e.doors, func(s *subject) int {
-		return e.bestFit(byMetric[route.Wide(s.address)].misfits(s.editions[0], lowestMetric), true)
-	}) {
+	byMetric := newLocator(e.m, e.observer)
+	for i, router := range each(e.doors, func(s *subject) int { return e.bestFit(byMetric.misfits(s.editions[0], lowestMetric), true) }) {
 		e.doors[i].router = router
 	}
 	// Observers know their own doors.
@@ -106,10 +103,6 @@ func (e *Evidence) locateDoors() {
 				own.router = log.Router
 			}
 		}
-	}
-	e.wide = map[int]bool{}
-	for _, s := range e.doors {
-		e.wide[s.router] = route.Wide(s.address)
 	}
 	for _, s := range e.allBlocks {
 		for _, d := range s.editions {

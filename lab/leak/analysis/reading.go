@@ -189,7 +189,7 @@ func (l *Library) odds(p passage, source int, began time.Duration) float64 {
 	e := l.e
 	due, detour := began-e.oneWay(p.observer, p.door), 0.0
 	if p.leg == nil {
-		toObserver, toDoor := e.treeOnWay(p.observer, p.door), e.tree(p.door).Metric
+		toObserver, toDoor := e.tree(p.observer), e.tree(p.door).Metric
 		due, detour = began+toObserver.RTT[source]/2, float64(toObserver.Metric[source]+toDoor[p.observer]-toDoor[source])
 	} else if p.door != source {
 		return 0

@@ -12,7 +12,6 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
 	legs "lanternwick.org/wick/internal/core/leg"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/observe"
 )
@@ -302,7 +301,7 @@ func (e *Evidence) byPadding(s sample, who suspect) float64 {
 func (e *Evidence) ifGuest(fits clock) clock {
 	const beyondPool = 0.2
 	return func(s sample, who suspect) float64 {
-		if e.tree(s.door).Metric[who.router] > e.reach[e.wide[s.door]][who.router]+claim.MaxHeight {
+		if e.tree(s.door).Metric[who.router] > e.reach[who.router]+claim.MaxHeight {
 			return beyondPool * fits(s, who)
 		}
 		return fits(s, who)
@@ -312,34 +311,20 @@ func (e *Evidence) ifGuest(fits clock) clock {
 // findRadii works out the round trip that each door's guests pad to, and how far off they can be.
 func (e *Evidence) findRadii() {
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
+	e.radii, e.reach = map[int]time.Duration{}, make([]int32, e.m.Routers())
 	each(placed, func(s *subject) *friendmap.Tree { return e.tree(s.router) })
-	metrics := func(router int, doors []*subject) []int32 {
-		metrics := make([]int32, len(doors))
-		for i, s := range doors {
+	metrics := func(router int) []int32 {
+		metrics := make([]int32, len(placed))
+		for i, s := range placed {
 			metrics[i] = e.tree(s.router).Metric[router]
 		}
 		slices.Sort(metrics)
 		return metrics
 	}
-	pools := map[bool][]*subject{}
 	for _, s := range placed {
-		pools[route.Wide(s.address)] = append(pools[route.Wide(s.address)], s)
+		e.radii[s.router] = door.Radius(len(placed), e.m.AmidTolls(s.router), func(nth int) int { return int(metrics(s.router)[nth]) + claim.MaxHeight/2 })
 	}
-	if e.divided = census.Divides(len(pools[true]), len(pools[false])); !e.divided {
-		pools[true], pools[false] = placed, placed
-	}
-	e.radii, e.reach = map[int]time.Duration{}, map[bool][]int32{}
-	for _, s := range placed {
-		radius := door.Radius(len(placed), e.m.AmidTolls(s.router), func(nth int) int { return int(metrics(s.router, placed)[nth]) + claim.MaxHeight/2 })
-		if e.divided && route.Wide(s.address) {
-			radius = door.WideRadius(radius)
-		}
-		e.radii[s.router] = radius
-	}
-	for wide, pool := range pools {
-		e.reach[wide] = make([]int32, e.m.Routers())
-		for router := 0; router < e.m.Routers() && len(pool) > 0; router++ {
-			e.reach[wide][router] = metrics(router, pool)[min(census.MinPool, len(pool)-1)]
-		}
+	for router := 0; router < len(e.reach) && len(placed) > 0; router++ {
+		e.reach[router] = metrics(router)[min(census.NearAmong(len(placed)), len(placed)-1)]
 	}
 }
