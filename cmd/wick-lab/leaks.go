@@ -79,6 +79,7 @@ func leaksCommand() *cobra.Command {
 	flags.IntVar(&f.Mint, "mint", 0, "every observer also runs this many more doors")
 	flags.BoolVar(&f.Crash, "crash", false, "observers fail on purpose, half at a time, to force new draws")
 	flags.BoolVar(&f.Mute, "mute", false, "observers swallow legs' keepalives, to force new paths")
+	flags.BoolVar(&f.Undercut, "undercut", false, "observers leave their own links out of their metrics, to draw legs; all coalitions do so at once")
 	flags.DurationVar(&f.Steer, "steer", 0, "observers hold back the routes to others' doors for this long after a tunnel comes up")
 	flags.BoolVar(&f.tunnels, "tunnels", false, "simulate the real tunnels, not a model of them")
 	flags.BoolVar(&f.rescore, "rescore", false, "only analyse the logs that the same command left in DIR")

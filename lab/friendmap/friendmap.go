@@ -63,6 +63,15 @@ func (m *Map) Levy(tolls []int) {
 	}
 }
 
+// Undercut has some routers add only 1 to the metrics that they pass on, whatever their links and tolls. Call it after Levy.
+func (m *Map) Undercut(routers []int) {
+	for _, r := range routers {
+		for i, l := range m.Links[r] {
+			m.Links[r][i].Cost, m.Links[l.To][m.Slot(l.To, r)].Back = 1, 1
+		}
+	}
+}
+
 // AmidTolls reports whether a router has a friend whose toll it should notice.
 func (m *Map) AmidTolls(router int) bool {
 	return m.tolls != nil && slices.ContainsFunc(m.Links[router], func(l Link) bool { return m.tolls[l.To] >= toll.Noticeable })

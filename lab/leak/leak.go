@@ -91,6 +91,8 @@ type Run struct {
 	Pairs [2][]workload.Fetch
 	// Pages, if set, gives by block the size of its one page with its filler, which observers have fetched too.
 	Pages []int
+	// Undercutters are the routers that leave their own links out of their metrics.
+	Undercutters []int
 	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
 	Sought []int
 }
@@ -108,6 +110,7 @@ func (s *Scorer) Add(run Run) {
 	w := run.Workload
 	m := friendmap.New(w, node.LinkCost)
 	m.Levy(run.Tolls)
+	m.Undercut(run.Undercutters)
 	t := newTruth(run, m)
 	s.coalitions++
 	logs := slices.DeleteFunc(slices.Clone(run.Logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -53,4 +55,19 @@ func TestChoosingTheWiderGuardNamesMoreOwners(t *testing.T) {
 			t.Fatalf("the chances of router %d add up to %v", router, sum)
 		}
 	}
+}
+
+func TestObserversGainNothingByLeavingTheirLinksOutOfTheirMetrics(t *testing.T) {
+	w, err := workload.Generate(workload.NewRecipe(400, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	undercut := defaults
+	undercut.Undercut = true
+	x, y := layOut(w, defaults, 1), layOut(w, undercut, 1)
+	var breach error
+	if honest, hostile := x.leaks(x.guards).Timing, y.leaks(y.guards).Timing; hostile > 1.1*honest {
+		breach = fmt.Errorf("they name %.1f%% of owners, and honest ones %.1f%%", 100*hostile, 100*honest)
+	}
+	knownbug.Expect(t, "undercutting-observers-name-more", breach)
 }

@@ -83,6 +83,8 @@ type Study struct {
 	Crash bool
 	// Mute has observers swallow the keepalives of every leg that reaches them, after a while.
 	Mute bool
+	// Undercut has observers add only 1 to the metrics that they pass on, which draws legs to them.
+	Undercut bool
 	// Steer has observers hold back the routes to other doors than theirs for so long after a tunnel comes up.
 	Steer time.Duration
 
@@ -95,6 +97,7 @@ const maxCoalitions = 4
 type plan struct {
 	w                     *workload.Workload // its observers are all who keep logs
 	coalitions            map[float64][][]int
+	undercutters          []int
 	sought, follow        []int            // blocks
 	visits                []workload.Fetch // of the loads
 	pages                 []int            // sizes, by block
@@ -123,6 +126,9 @@ func (s *Study) plan(base *workload.Workload) *plan {
 		}
 	}
 	w.Observers = recruits.between(0, most)
+	if s.Undercut {
+		p.undercutters = w.Observers
+	}
 
 	if s.Length > 0 {
 		w.Duration, w.Loads = workload.ToMillis(s.Length), nil
@@ -270,6 +276,7 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 			config.Hiding.FirstGuard = siteGuard
 		}
 		if observes {
+			config.Hiding.Undercut = s.Undercut
 			config.Hiding.NoEntry = false // an observer's log tells its own sessions by their branches
 			config.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				if s.Mute {
@@ -348,7 +355,7 @@ func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, err
 func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observe.Log) leak.Run {
 	w := *p.w
 	w.Observers = coalition
-	run := leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought}
+	run := leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought, Undercutters: p.undercutters}
 	for _, size := range p.pages {
 		if p.filled {
 			size = sim.FilledSize(size)
