@@ -184,6 +184,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | fixed | availability | 2 |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | fixed | availability | 3 |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | fixed | availability | 3 |
+| [history-begins-late](bugs/history-begins-late.md) | fixed | availability | 3 |
 | [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | fixed | availability | 3 |
 | [mirror-fails-when-edited-folder-becomes-file](bugs/mirror-fails-when-edited-folder-becomes-file.md) | fixed | availability | 3 |
 | [restore-skips-what-one-follower-erased](bugs/restore-skips-what-one-follower-erased.md) | fixed | availability | 3 |
@@ -256,6 +257,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [removed-link-goes-on-downloading](bugs/removed-link-goes-on-downloading.md) | open | exposure | 3 |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | open | wrong answer | 1 |
 | [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | open | wrong answer | 2 |
+| [paused-follower-trusts-its-voucher](bugs/paused-follower-trusts-its-voucher.md) | open | wrong answer | 2 |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | open | availability | 2 |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | open | availability | 3 |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | open | availability | 3 |
@@ -263,7 +265,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [stale-follower-closed-unexplained](bugs/stale-follower-closed-unexplained.md) | not shown | wrong answer | 3 |
 | [lone-follower-needs-confirm](bugs/lone-follower-needs-confirm.md) | not shown | availability | 2 |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
-| [two-of-three-followers-stay-stopped](bugs/two-of-three-followers-stay-stopped.md) | not shown | availability | 2 |
+| [followed-archive-never-rests](bugs/followed-archive-never-rests.md) | not shown | availability | 3 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
 | [one-reader-stalls-as-a-follower-pauses](bugs/one-reader-stalls-as-a-follower-pauses.md) | not shown | availability | 3 |
 | [confirm-also-erases](bugs/confirm-also-erases.md) | fixed | lost data | 1 |
@@ -349,6 +351,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [one-of-two-followers-goes-back](bugs/one-of-two-followers-goes-back.md) | fixed | wrong answer | 2 |
 | [one-way-stall-yields-two-versions](bugs/one-way-stall-yields-two-versions.md) | fixed | wrong answer | 2 |
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | fixed | wrong answer | 2 |
+| [paused-follower-takes-an-old-word](bugs/paused-follower-takes-an-old-word.md) | fixed | wrong answer | 2 |
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | fixed | wrong answer | 2 |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | fixed | wrong answer | 2 |
 | [relayed-file-is-denied-again](bugs/relayed-file-is-denied-again.md) | fixed | wrong answer | 2 |
@@ -385,6 +388,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unstored-change-outlasts-its-undo](bugs/unstored-change-outlasts-its-undo.md) | fixed | wrong answer | 3 |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | fixed | wrong answer | 3 |
 | [retirement-stops-the-other-follower](bugs/retirement-stops-the-other-follower.md) | fixed | crash or hang | 2 |
+| [returning-follower-misses-its-readers](bugs/returning-follower-misses-its-readers.md) | fixed | availability | 1 |
 | [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | fixed | availability | 2 |
 | [floor-takes-newest-folder-for-old](bugs/floor-takes-newest-folder-for-old.md) | fixed | availability | 2 |
 | [follower-with-only-a-list-takes-the-readers](bugs/follower-with-only-a-list-takes-the-readers.md) | fixed | availability | 2 |
@@ -399,6 +403,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | fixed | availability | 2 |
 | [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | fixed | availability | 2 |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | fixed | availability | 2 |
+| [two-of-three-followers-stay-stopped](bugs/two-of-three-followers-stay-stopped.md) | fixed | availability | 2 |
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | fixed | availability | 2 |
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | fixed | availability | 2 |
 | [earlier-page-comes-late](bugs/earlier-page-comes-late.md) | fixed | availability | 3 |
@@ -451,9 +456,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [memory-snapshot-passes-unnoticed](bugs/memory-snapshot-passes-unnoticed.md) | not shown | wrong answer | 2 |
 | [old-disk-remainders](bugs/old-disk-remainders.md) | not shown | wrong answer | 2 |
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | not shown | availability | 2 |
-| [first-visit-after-an-old-disk-is-slow](bugs/first-visit-after-an-old-disk-is-slow.md) | not shown | availability | 3 |
 | [old-disk-shuts-its-door](bugs/old-disk-shuts-its-door.md) | not shown | availability | 3 |
-| [rekey-all-is-quadratic](bugs/rekey-all-is-quadratic.md) | not shown | availability | 3 |
 | [restores-mostly-fail](bugs/restores-mostly-fail.md) | not shown | availability | 3 |
 | [backup-advises-force-and-loses-more](bugs/backup-advises-force-and-loses-more.md) | fixed | lost data | 1 |
 | [backup-replaces-other-claims](bugs/backup-replaces-other-claims.md) | fixed | lost data | 1 |
@@ -592,7 +595,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [former-address-is-only-warned-of](bugs/former-address-is-only-warned-of.md) | open | exposure | 2 |
 | [own-link-is-shown-in-a-pdf](bugs/own-link-is-shown-in-a-pdf.md) | open | exposure | 2 |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | open | wrong answer | 2 |
-| [zip-of-many-files-fills-the-router](bugs/zip-of-many-files-fills-the-router.md) | open | availability | 2 |
 | [fast-clock-doubts-an-undo](bugs/fast-clock-doubts-an-undo.md) | open | availability | 3 |
 | [lone-page-of-a-round-size-is-doubted](bugs/lone-page-of-a-round-size-is-doubted.md) | open | availability | 3 |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | limit | wrong answer | 2 |
@@ -702,6 +704,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [rebuild-doubts-pages-of-a-round-size](bugs/rebuild-doubts-pages-of-a-round-size.md) | fixed | availability | 2 |
 | [undo-from-a-kept-file-is-refused](bugs/undo-from-a-kept-file-is-refused.md) | fixed | availability | 2 |
 | [upgrade-holds-back-plain-tex](bugs/upgrade-holds-back-plain-tex.md) | fixed | availability | 2 |
+| [zip-of-many-files-fills-the-router](bugs/zip-of-many-files-fills-the-router.md) | fixed | availability | 2 |
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | fixed | availability | 3 |
 | [long-text-is-not-compressed](bugs/long-text-is-not-compressed.md) | fixed | availability | 3 |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | fixed | availability | 3 |
@@ -913,12 +916,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [get-arrives-twice](bugs/get-arrives-twice.md) | open | wrong answer | 3 |
 | [go-reads-eof-when-the-router-stops](bugs/go-reads-eof-when-the-router-stops.md) | open | wrong answer | 3 |
 | [unnoticed-pause-stretches-a-lease](bugs/unnoticed-pause-stretches-a-lease.md) | open | wrong answer | 3 |
-| [restarted-program-is-never-asked-again](bugs/restarted-program-is-never-asked-again.md) | open | crash or hang | 2 |
-| [steady-downloads-are-reset](bugs/steady-downloads-are-reset.md) | open | crash or hang | 2 |
 | [wrong-pass-hangs](bugs/wrong-pass-hangs.md) | open | crash or hang | 3 |
-| [full-guard-leaves-new-sites-dark](bugs/full-guard-leaves-new-sites-dark.md) | open | availability | 1 |
-| [keyless-owner-floods-its-own-leg](bugs/keyless-owner-floods-its-own-leg.md) | open | availability | 1 |
-| [restart-waits-for-every-link](bugs/restart-waits-for-every-link.md) | open | availability | 1 |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | open | availability | 2 |
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | open | availability | 2 |
 | [many-links-keep-a-slow-router-from-serving](bugs/many-links-keep-a-slow-router-from-serving.md) | open | availability | 2 |
@@ -926,14 +924,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | open | availability | 2 |
 | [waking-waits-20s](bugs/waking-waits-20s.md) | open | availability | 2 |
 | [asking-can-cost-over-a-gigabyte](bugs/asking-can-cost-over-a-gigabyte.md) | open | availability | 3 |
-| [busy-reader-crawls-without-heralds](bugs/busy-reader-crawls-without-heralds.md) | open | availability | 3 |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | open | availability | 3 |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | open | availability | 3 |
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | open | availability | 3 |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | open | availability | 3 |
 | [minter-outspends-members](bugs/minter-outspends-members.md) | open | availability | 3 |
 | [patient-minter-becomes-the-arbiters](bugs/patient-minter-becomes-the-arbiters.md) | open | availability | 3 |
-| [sleeping-site-fills-its-guards](bugs/sleeping-site-fills-its-guards.md) | open | availability | 3 |
 | [slow-downloads-fill-the-readers-router](bugs/slow-downloads-fill-the-readers-router.md) | open | availability | 3 |
 | [slow-program-takes-in-a-crowd](bugs/slow-program-takes-in-a-crowd.md) | open | availability | 3 |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | open | checks | 3 |
@@ -1003,11 +999,16 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | fixed | crash or hang | 2 |
 | [full-site-keeps-visitors-waiting](bugs/full-site-keeps-visitors-waiting.md) | fixed | crash or hang | 2 |
 | [newcomer-gets-neither-page-nor-refusal](bugs/newcomer-gets-neither-page-nor-refusal.md) | fixed | crash or hang | 2 |
+| [restarted-program-is-never-asked-again](bugs/restarted-program-is-never-asked-again.md) | fixed | crash or hang | 2 |
+| [steady-downloads-are-reset](bugs/steady-downloads-are-reset.md) | fixed | crash or hang | 2 |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | fixed | availability | 1 |
 | [crowd-and-kill-take-50s](bugs/crowd-and-kill-take-50s.md) | fixed | availability | 1 |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | fixed | availability | 1 |
+| [full-guard-leaves-new-sites-dark](bugs/full-guard-leaves-new-sites-dark.md) | fixed | availability | 1 |
 | [honest-split-takes-50s](bugs/honest-split-takes-50s.md) | fixed | availability | 1 |
+| [keyless-owner-floods-its-own-leg](bugs/keyless-owner-floods-its-own-leg.md) | fixed | availability | 1 |
 | [lost-heralds-cost-13s](bugs/lost-heralds-cost-13s.md) | fixed | availability | 1 |
+| [restart-waits-for-every-link](bugs/restart-waits-for-every-link.md) | fixed | availability | 1 |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | fixed | availability | 1 |
 | [revocation-shuts-a-site-without-a-guard](bugs/revocation-shuts-a-site-without-a-guard.md) | fixed | availability | 1 |
 | [revoked-connections-linger](bugs/revoked-connections-linger.md) | fixed | availability | 1 |
@@ -1018,8 +1019,10 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [closed-port-passes-for-unreachable](bugs/closed-port-passes-for-unreachable.md) | fixed | availability | 2 |
 | [download-waits-behind-copy](bugs/download-waits-behind-copy.md) | fixed | availability | 2 |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | fixed | availability | 2 |
+| [first-visit-after-an-old-disk-is-slow](bugs/first-visit-after-an-old-disk-is-slow.md) | fixed | availability | 2 |
 | [followers-delay-resuming](bugs/followers-delay-resuming.md) | fixed | availability | 2 |
 | [interrupted-closing-shuts-second-router](bugs/interrupted-closing-shuts-second-router.md) | fixed | availability | 2 |
+| [key-lists-fill-a-big-owners-leg](bugs/key-lists-fill-a-big-owners-leg.md) | fixed | availability | 2 |
 | [late-after-long-outage](bugs/late-after-long-outage.md) | fixed | availability | 2 |
 | [long-polls-fill-a-busy-site](bugs/long-polls-fill-a-busy-site.md) | fixed | availability | 2 |
 | [many-followers-hide-first-holder](bugs/many-followers-hide-first-holder.md) | fixed | availability | 2 |
@@ -1049,6 +1052,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [two-rekeys-fail-a-get](bugs/two-rekeys-fail-a-get.md) | fixed | availability | 2 |
 | [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | fixed | availability | 2 |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | fixed | availability | 3 |
+| [busy-reader-crawls-without-heralds](bugs/busy-reader-crawls-without-heralds.md) | fixed | availability | 3 |
 | [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | fixed | availability | 3 |
 | [closed-port-takes-four-round-trips](bugs/closed-port-takes-four-round-trips.md) | fixed | availability | 3 |
 | [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | fixed | availability | 3 |
@@ -1061,6 +1065,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [lost-lock-slows-a-site-for-days](bugs/lost-lock-slows-a-site-for-days.md) | fixed | availability | 3 |
 | [misses-fill-a-holder](bugs/misses-fill-a-holder.md) | fixed | availability | 3 |
 | [moved-router-needs-both-friends-at-once](bugs/moved-router-needs-both-friends-at-once.md) | fixed | availability | 3 |
+| [new-site-waits-behind-other-sites-keys](bugs/new-site-waits-behind-other-sites-keys.md) | fixed | availability | 3 |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | fixed | availability | 3 |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | fixed | availability | 3 |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | fixed | availability | 3 |
@@ -1076,6 +1081,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | fixed | availability | 3 |
 | [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | fixed | availability | 3 |
 | [site-aims-readers-at-a-shelf](bugs/site-aims-readers-at-a-shelf.md) | fixed | availability | 3 |
+| [sleeping-site-fills-its-guards](bugs/sleeping-site-fills-its-guards.md) | fixed | availability | 3 |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | fixed | availability | 3 |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | fixed | availability | 3 |
 | [tests-step-round-known-faults](bugs/tests-step-round-known-faults.md) | fixed | checks | 2 |
@@ -1088,7 +1094,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | open | exposure | 3 |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | open | crash or hang | 2 |
 | [big-owner-backlog](bugs/big-owner-backlog.md) | open | availability | 3 |
-| [last-entry-is-kept-while-it-ails](bugs/last-entry-is-kept-while-it-ails.md) | open | availability | 3 |
 | [set-back-clock-delays-a-moved-friend](bugs/set-back-clock-delays-a-moved-friend.md) | open | availability | 3 |
 | [stalls-leave-a-standing-queue](bugs/stalls-leave-a-standing-queue.md) | open | availability | 3 |
 | [one-friend-holds-190-sites](bugs/one-friend-holds-190-sites.md) | not shown | lost data | 2 |
@@ -1107,10 +1112,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [shrunken-path-stalls-a-tunnel](bugs/shrunken-path-stalls-a-tunnel.md) | fixed | crash or hang | 1 |
 | [big-owner-returns-to-a-backlog](bugs/big-owner-returns-to-a-backlog.md) | fixed | availability | 2 |
 | [clock-locks-out-a-moved-friend](bugs/clock-locks-out-a-moved-friend.md) | fixed | availability | 2 |
+| [crowd-buries-written-answers](bugs/crowd-buries-written-answers.md) | fixed | availability | 2 |
 | [fast-start-fills-a-slow-line](bugs/fast-start-fills-a-slow-line.md) | fixed | availability | 2 |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | fixed | availability | 2 |
 | [starved-returns-by-tcp-are-late](bugs/starved-returns-by-tcp-are-late.md) | fixed | availability | 2 |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | fixed | availability | 3 |
+| [last-entry-is-kept-while-it-ails](bugs/last-entry-is-kept-while-it-ails.md) | fixed | availability | 3 |
 | [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | fixed | availability | 3 |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | fixed | availability | 3 |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | fixed | availability | 3 |
@@ -1246,6 +1253,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [forward-stays-shut](bugs/forward-stays-shut.md) | fixed | availability | 3 |
 | [pasted-link-is-refused-by-the-page](bugs/pasted-link-is-refused-by-the-page.md) | fixed | availability | 3 |
 | [program-refuses-its-mesh-name-2](bugs/program-refuses-its-mesh-name-2.md) | fixed | availability | 3 |
+| [rekey-all-is-quadratic](bugs/rekey-all-is-quadratic.md) | fixed | availability | 3 |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | fixed | availability | 3 |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | fixed | availability | 3 |
 | [roots-release-offer-blocks-the-member](bugs/roots-release-offer-blocks-the-member.md) | fixed | availability | 3 |
@@ -1263,6 +1271,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [undercutting-observers-name-more](bugs/undercutting-observers-name-more.md) | open | exposure | 3 |
 | [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | open | availability | 3 |
 | [insist-local-is-the-only-way](bugs/insist-local-is-the-only-way.md) | not shown | exposure | 2 |
 | [tolls-may-name-more](bugs/tolls-may-name-more.md) | not shown | exposure | 3 |
