@@ -44,14 +44,19 @@ func init() {
 	}
 }
 
-// playBefore must not let the stack move before a call that takes an address.
+// playBefore returns the call to make. It must not let the stack move before one that takes an address.
 //
 //go:nosplit
 //go:norace
-func playBefore(trap, file, how uintptr) {
-	if playStart != 0 && trap == SYS_FLOCK && how&LOCK_NB == 0 {
+func playBefore(trap, file, how uintptr) uintptr {
+	switch {
+	case playStart == 0:
+	case trap == SYS_FLOCK && how&LOCK_NB == 0:
 		playAwaitLock(file, how)
+	case trap == SYS_FSYNC: // it takes no virtual time and no such test cuts the power, but all routers would wait for it in turn
+		return SYS_GETPID
 	}
+	return trap
 }
 
 // playAwaitLock lets other goroutines run while a file's lock is taken, since its holder needs the same thread.

@@ -128,12 +128,6 @@ func pattern(name string) string {
 
 // play runs one test in a process of its own, and returns what it has logged.
 func play(name string, seed uint64) (string, error) {
-	// The folder's path has the same length on every machine, since that decides where a router puts its socket.
-	folder := fmt.Sprintf("/tmp/%08x", rand.Uint32())
-	if err := os.Mkdir(folder, 0o755); err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(folder) //nolint:errcheck // the test has removed what it knew of
 	again := exec.Command(os.Args[0], "-test.run="+pattern(name), "-test.v", "-test.timeout=20m")
 	flag.Visit(func(f *flag.Flag) {
 		if f.Name == "test.short" || !strings.HasPrefix(f.Name, "test.") {
@@ -141,7 +135,8 @@ func play(name string, seed uint64) (string, error) {
 		}
 	})
 	// The runtime collects garbage between the clock's steps. The limit is for a test that allocates much within one.
-	again.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "TMPDIR="+folder, "TZ=UTC",
+	// The length of a router's path decides how its socket is reached, so it is the same on every machine.
+	again.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "TMPDIR=/tmp", "TZ=UTC",
 		"GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"),
 		fmt.Sprint(playedSeed, "=", seed), fmt.Sprint(playedStart, "=", startOf(seed).UnixNano()))
 	out, err := again.CombinedOutput()
