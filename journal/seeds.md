@@ -7,7 +7,7 @@ A failure could not be played again either. [One](bugs/first-visit-after-an-old-
 
 ## What a seed decides
 
-`internal/harness/seeded` runs each such test again in a process of its own, with one thread. `.ci/overlay` changes a dozen lines of Go's library for that process alone.
+`internal/harness/seeded` runs each such test again in a process of its own, with one thread. `.ci/overlay` changes some 20 lines of Go's library, which act only in that process.
 
 | Source of chance | What is done |
 | --- | --- |
@@ -28,6 +28,8 @@ The stored seed of a test is a hash of its name. Nobody chooses it, so a change 
 | Files' times a thousand times closer to the start than in real time | Two writes a minute apart in virtual time fell into one millisecond, and `TestACopyHasNoHistoryFromItsFoldersEarlierUse` failed | A millisecond for each step. The steps' bounds are exact only since Linux 6.13 |
 | Temporary files named by the seed | Runs of one seed met in `/tmp`, and drew again: 3 endings in 4 runs | Their names have no seed, and one length |
 | `cp` with its output in a pipe | Real time decided when the pipe was read | In virtual time, a program's output is not read |
+| A temporary folder for each process, and real `fsync` | Three heavy tests took 84 s, against 23 s without a seed. The longer path made each command link its way to the socket, and all routers waited for the disk in turn | `/tmp` itself, and no `fsync`: 22 s |
+| Sets of pointers | 35 of 205 plays ended otherwise in a second run whose environment had another size. That moves the heap, and so the order in which a context cancels its children | Contexts, HTTP servers and the network in memory no longer go by addresses |
 | A process for each bubble | A test with 40 bubbles was played 40 times | A process for each test |
 
 Files that carry the virtual time itself would be truer. That was not tried, since every test would then run under other conditions than with a plain `go test`.

@@ -84,6 +84,11 @@ func playOrder() uint32 {
 	return cheaprand()
 }
 
+// playRank gives a pointer its place in a set.
+//
+//go:linkname playRank
+func playRank() uint32 { return playOrder() }
+
 // playFirst reports whether a goroutine that has become ready runs before those that wait.
 func playFirst(gp *g) bool { return gp.bubble != nil && playOrder()%4 != 0 }
 

@@ -24,7 +24,8 @@ type deadline struct {
 // register runs under the lock.
 func (e *endpoint) register(p *Process, s socket, local, remote net.Addr) {
 	e.process, e.local, e.remote, e.changed.L = p, local, remote, &p.machine.mu
-	p.open[s] = true
+	p.opened++
+	p.open[s] = p.opened
 }
 
 // unregister runs under the lock.

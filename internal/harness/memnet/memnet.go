@@ -4,9 +4,11 @@ package memnet
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -35,7 +37,8 @@ func New(delay time.Duration) *Machine {
 // A Process is a network.Network whose sockets can fail together.
 type Process struct {
 	machine *Machine
-	open    map[socket]bool
+	open    map[socket]int // each with its number
+	opened  int
 	killed  bool
 	cutOff  bool
 }
@@ -44,14 +47,15 @@ type Process struct {
 type socket interface{ destroy() }
 
 // Process returns a new process.
-func (m *Machine) Process() *Process { return &Process{machine: m, open: map[socket]bool{}} }
+func (m *Machine) Process() *Process { return &Process{machine: m, open: map[socket]int{}} }
 
 // Kill resets all of the process's connections, and lets it open no more.
 func (p *Process) Kill() {
 	p.machine.mu.Lock()
 	defer p.machine.mu.Unlock()
 	p.killed = true
-	for s := range p.open {
+	// The map's own order would follow addresses, which no seed decides.
+	for _, s := range slices.SortedFunc(maps.Keys(p.open), func(a, b socket) int { return p.open[a] - p.open[b] }) {
 		s.destroy()
 	}
 }
