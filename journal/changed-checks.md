@@ -45,4 +45,38 @@ Nothing in `.ci` was changed.
 | The longer wait | It stays. Without it the test failed 2 runs of 10, since the copy had no history yet and the command rightly failed |
 | The unsteady test | A signpost that came before its acknowledgement had ended the earlier edition. It now only pauses that |
 
-Nobody else has checked these repairs, or the tests that changed after `1cfa0e9c`.
+## The names that have gone
+
+Thirteen tests of 0.7.0 have no namesake. A model that wrote none of these changes matched each with its successor, by reading. None had to be put back.
+
+| Test of 0.7.0 | Successor | Verdict |
+| --- | --- | --- |
+| `TestAConfirmationFreesABinOnlyWhileItsFollowerAsksForRoom` | `TestABinGivesWayOnlyWhenItsFollowerAndTheMemberAskForThat` | Stricter: an early consent must fail, and a confirmation frees nothing at any time |
+| `TestAFrontPageRulesOutTheListUnlessTheMemberKnowsOfIt` | `TestThereIsNoListUnlessTheMemberKnowsOfIt` | Stricter: the list is also refused without a front page |
+| `TestANameInAStyleSheetIsFound` | The same text, as `a.css` in `sources_test.go` | Stricter: it was expected to fail, and must now pass |
+| `TestAReturningFollowerIsExpectedToStandInOnlyAfterItsSearchMetAFault` | `TestAReturningFollowerIsExpectedOnlyToRefuseAndOnlyAfterItsSearchMetAFault` | Stricter: the same cases, and an old version is excused in none |
+| `TestAnErasureNamesItsTextInAFoldersFormerCopy` | `TestAnErasureTakesItsTextFromAFoldersFormerCopy` | Stricter: the text must go, where a failure sufficed |
+| `TestAnErasureOfAllSaysThatItLeavesSealedVersionsAmongAnotherFolders` | `TestAnErasureOfAllSaysThatItLeavesSealedVersionsOfEarlierReleases` | As strict: the same checks, on sealed files in the form of 0.7.0 |
+| `TestAFollowerShowsAnEarlierPageButListsTheEditions` | `TestAFollowerAnswersEveryReaderFromTheEditionThatItOffers` | Rightly changed: the old test demanded a list that disagreed with the page. Its step with a deletion is now one with an addition |
+| `TestFollowersShowTheLastEditThatTheyHaveCopied` | `TestFollowersShowTheLastWholeEditionThatTheyHaveCopied` | Rightly changed: it still demands one exact text of both followers, which is now that of a whole edition |
+| `TestAReturnedFollowerShowsWhatAnotherRelaysFromIt` | `TestAReturnedFollowerShowsWhatAnotherStillDoes` | Rightly changed, in the same way. The text that it demands is an earlier one, which is [a stated cost](whole-editions.md) |
+| `TestAReaderGetsWhatARelayHasFoundOfEarlierStatesSinceItCame`, `TestAReaderWhoIsSentToAnEarlierStateMayAskAnew` | None | Both tested errors of `RelayPage`, which is gone. They cannot be put back, and the model's invariants **forward** and **served** cover what a reader sees |
+| `TestTheListsFollowTheBugs`, `TestTheREADMEHasEachGraveOpenBugAndTheManualHasAll` | `TestTheREADMEHasOneLineForAllThatIsOpenWithTheWorstFirst` | Stricter: the README must have every open bug. The sections by cause, which the first tested, are gone |
+
+## From `1cfa0e9c` to `701559c6`
+
+The same model read every change to tests, the audit and the promises in these commits, which include the repairs above. It planted no faults. None is weaker.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| Audit: the news must cross before a reading ends | Stricter | It excuses fewer readings, and a new case shows that |
+| Audit: the member resumes after a rival although the router has stopped | As strict | Only the played member changes, and no check |
+| Audit: the later release's feature bits | As strict | The line that it patches had changed |
+| `browser`: two tests of saving a page are gone, and one is expected to fail | Rightly changed | The fix that they tested [was undone](bugs/saved-page-lacks-its-pictures.md), and no release had it. A new test demands that no bare request reaches an alias, which covers what the test of private windows guarded |
+| `holders`: the tests' arbiters answer a holder whose claims no friend stores | Stricter | They no longer hide the rule for unsaved signposts |
+| `holders`: the tests' holders name their revocations | As strict | They named none |
+| Model: a revocation succeeds once a follower has stored it or counts as warned | Stricter | It succeeds in more cases, as the command does, and **shut** must hold after each |
+| Model: plantings, and the edition that a follower copies | As strict | They follow code that has moved, and one planting is added |
+| `daemon`: the tests' folders give their list | As strict | A folder now needs that word, and the tests fetch the list |
+| `e2e`: the island has 13 routers | As strict | The test is expected to fail, and with 8 it often could not show its bug |
+| Promises | As strict | One limit is now called an exception, which means that it must be fixed |

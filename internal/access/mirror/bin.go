@@ -126,9 +126,7 @@ func (p *pass) placeInBin(name string) (string, error) {
 
 // makeParents makes the folders that lead to a place among the mirror's own.
 func (p *pass) makeParents(place string) error {
-	for folder := path.Dir(place); folder != "."; folder = path.Dir(folder) {
-		p.touched[folder] = true
-	}
+	p.touched.addParents(place)
 	return p.root.MkdirAll(path.Dir(place), 0o777)
 }
 

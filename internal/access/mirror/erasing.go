@@ -22,9 +22,6 @@ import (
 
 // This file tells an erasure where a copy's texts lie, and removes them. A missing file counts as gone only if its disk is there.
 
-// PlacesFile lists the disks that have been mounted in a copy.
-const PlacesFile = placesFile
-
 // Away returns the Places whose disks are not there.
 func (c *Copy) Away() []string {
 	return slices.DeleteFunc(c.allPlaces(), func(place string) bool { return c.has(place + ownFolder) })
@@ -150,10 +147,8 @@ func (c *Copy) Share(ctx context.Context, from, to Version) error {
 				return errors.Join(err, eraseBinned(root, to.Place))
 			}
 		}
-		for folder := path.Dir(to.Place); folder != "."; folder = path.Dir(folder) {
-			if err := disk.SyncDir(filepath.Join(c.Folder, folder)); err != nil {
-				return err
-			}
+		if err := (folderSet{}).addParents(to.Place).sync(c.Folder); err != nil {
+			return err
 		}
 		name := dayFile(time.Now())
 		return cmp.Or(appendTo(root, name, to.String()+"\n"), syncFile(root, name))
@@ -163,7 +158,7 @@ func (c *Copy) Share(ctx context.Context, from, to Version) error {
 // Erase removes the picked versions that have ended. A line goes only once its file is durably gone from a disk that is there.
 func (c *Copy) Erase(pick func(Version) bool) error {
 	return c.inRoot(func(root *os.Root) (err error) {
-		removed, emptied := map[string]bool{"": true}, map[string]bool{}
+		removed, emptied := map[string]bool{"": true}, folderSet{}
 		for v := range c.allEnded() {
 			if removed[v.Place] || !pick(v) {
 				continue
@@ -175,15 +170,11 @@ func (c *Copy) Erase(pick func(Version) bool) error {
 				err = fmt.Errorf("the disk at %s is not there", v.Disk())
 			default:
 				removed[v.Place] = true
-				for folder := path.Dir(v.Place); !emptied[folder]; folder = path.Dir(folder) {
-					emptied[folder] = true
-				}
+				emptied.addParents(v.Place)
 			}
 		}
-		for folder := range emptied {
-			if failed := disk.SyncDir(filepath.Join(c.Folder, folder)); failed != nil && !disk.Absent(failed) {
-				return failed
-			}
+		if failed := emptied.sync(c.Folder); failed != nil {
+			return failed
 		}
 		gone := func(v Version) bool { return removed[v.Place] && pick(v) }
 		h := &c.history

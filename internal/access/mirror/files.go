@@ -85,16 +85,30 @@ func (p *pass) openOwnFiles() error {
 	return err
 }
 
-// syncNames makes durable the names that have changed.
-func (p *pass) syncNames() (err error) {
-	for directory := range p.touched {
-		if failed := disk.SyncDir(filepath.Join(p.Folder, directory)); !disk.Absent(failed) {
+// A folderSet has the folders of a copy in which names have changed.
+type folderSet map[string]bool
+
+// addParents adds the folders that lead to a place among the mirror's own.
+func (s folderSet) addParents(place string) folderSet {
+	for folder := path.Dir(place); folder != "."; folder = path.Dir(folder) {
+		s[folder] = true
+	}
+	return s
+}
+
+// sync makes their names durable, and empties the set. A folder that has gone needs nothing.
+func (s folderSet) sync(top string) (err error) {
+	for folder := range s {
+		if failed := disk.SyncDir(filepath.Join(top, folder)); !disk.Absent(failed) {
 			err = errors.Join(err, failed)
 		}
 	}
-	clear(p.touched)
+	clear(s)
 	return err
 }
+
+// syncNames makes durable the names that have changed.
+func (p *pass) syncNames() error { return p.touched.sync(p.Folder) }
 
 // adopted must succeed before a name changes.
 func (p *pass) adopted() (err error) {

@@ -62,7 +62,7 @@ type pass struct {
 	entered     sync.Map          // the names that are known to be real folders
 	places      map[string]string // of folders
 	used        map[string]bool   // the places that are ready
-	touched     map[string]bool   // directories whose names have changed
+	touched     folderSet         // directories whose names have changed
 	unsynced    map[string]bool   // own files that have new lines
 	aside       map[string]string // for each place, where files are set aside
 	batch       map[string]string // and where they are put in the bin
@@ -91,7 +91,7 @@ type pass struct {
 }
 
 func (p *pass) run(ctx context.Context) (err error) {
-	p.places, p.touched, p.aside, p.batch = map[string]string{}, map[string]bool{}, map[string]string{}, map[string]string{}
+	p.places, p.touched, p.aside, p.batch = map[string]string{}, folderSet{}, map[string]string{}, map[string]string{}
 	p.contents, p.coming, p.settled = map[contentID]*content{}, map[string]*content{}, map[string]*lack{}
 	p.used, p.unsynced, p.asked = map[string]bool{}, map[string]bool{}, time.Now()
 	p.staged = map[string]*content{}

@@ -15,7 +15,7 @@ import (
 )
 
 // A place is the copy's top, named "", or a disk that is mounted in it, named with a final slash. No file can be renamed
-// from one to another, so each has its own unfinished files, bin and ChangedFolder. placesFile lists those but the top.
+// from one to another, so each has its own unfinished files, bin and ChangedFolder. PlacesFile lists those but the top.
 
 // placeOf returns the place in which a folder lies, or would lie.
 func (p *pass) placeOf(folder string) string {
@@ -52,8 +52,8 @@ func (p *pass) usePlace(folder string) (string, error) {
 	}
 	err := p.root.MkdirAll(place+partsFolder, 0o777)
 	if err == nil && !slices.Contains(p.allPlaces(), place) {
-		err = appendTo(p.root, placesFile, filelist.Escape(place)+"\n")
-		p.unsynced[placesFile] = true
+		err = appendTo(p.root, PlacesFile, filelist.Escape(place)+"\n")
+		p.unsynced[PlacesFile] = true
 	}
 	p.used[place] = err == nil
 	return place, err
@@ -87,7 +87,7 @@ func appendTo(root *os.Root, name, lines string) error {
 // allPlaces returns the places that the copy has ever used.
 func (c *Copy) allPlaces() []string {
 	places := []string{""}
-	text, _ := os.ReadFile(filepath.Join(c.Folder, placesFile)) // most copies have none
+	text, _ := os.ReadFile(filepath.Join(c.Folder, PlacesFile)) // most copies have none
 	for line := range strings.Lines(string(text)) {
 		if e, err := filelist.ParseEntry("- 0 " + strings.TrimSuffix(line, "\n")); err == nil && e.IsFolder() {
 			places = append(places, e.Name)

@@ -31,6 +31,8 @@ const (
 	ChangedFolder = ownFolder + "/changed"
 	// BinFolder is where the site's files are kept once it has dropped or replaced them.
 	BinFolder = ownFolder + "/bin"
+	// PlacesFile lists the disks that have been mounted in a copy.
+	PlacesFile = ownFolder + "/places"
 	// SealedFolder, UnsealedFolder and OrdersFile are those of package history.
 	UnsealedFolder = ownFolder + "/unsealed"
 	SealedFolder   = ownFolder + "/sealed"
@@ -40,7 +42,6 @@ const (
 	wholeFolder    = ownFolder + "/whole"
 	listFile       = ownFolder + "/list"
 	recordFile     = ownFolder + "/record"
-	placesFile     = ownFolder + "/places"
 	lockFile       = ownFolder + "/lock"
 
 	// Version 1 of the record lacks the moments, and the lines that forget a name. The kept list still has its heading.
