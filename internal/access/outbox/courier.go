@@ -77,7 +77,7 @@ func (c *Courier) Run(random *rand.Rand, report func(error)) {
 		for _, e := range entries {
 			switch {
 			case !e.Delivered.IsZero() && time.Since(e.Delivered) > remembered:
-				_ = c.outbox.Remove(e.ID) // the next look tries again
+				_ = c.outbox.expire(e) // the next look tries again
 			case e.Delivered.IsZero() && e.due(time.Now(), random) && c.mesh.Online():
 				c.begin(e.ID, false)
 			}

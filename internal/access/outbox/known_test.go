@@ -3,12 +3,15 @@ package outbox
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"lanternwick.org/wick/internal/harness/inboxtest"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -41,5 +44,39 @@ func TestSendingAgainWithinAWeekMakesNoSecondCopy(t *testing.T) {
 }
 
 func TestSendingAgainAfterAWeekMakesNoSecondCopy(t *testing.T) {
-	knownbug.Expect(t, "send-after-a-week-makes-a-second-copy", sendAgainAfter(t, 8))
+	if err := sendAgainAfter(t, 8); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFingerprintNamesNothingAndStandsForOneDeliveryUntilTheMemberIsTold(t *testing.T) {
+	o := In(inboxtest.NewDisk(1), t.TempDir())
+	first, err := add(o, "host", "text")
+	first.Delivered = time.Now()
+	if err = errors.Join(err, o.note(first), o.expire(first)); err != nil {
+		t.Fatal(err)
+	}
+	files, _ := os.ReadDir(o.path)
+	kept, _ := os.ReadFile(filepath.Join(o.path, files[0].Name()))
+	if all := files[0].Name() + string(kept); len(files) != 1 || strings.Contains(all, "host") || strings.Contains(all, strconv.Quote(first.Name)) || strings.Contains(all, first.ID.String()) {
+		t.Errorf("%d files stay, and the first is %s", len(files), all)
+	}
+	for _, other := range [][2]string{{"other", "text"}, {"host", "tent"}} {
+		if e, err := add(o, other[0], other[1]); err != nil || !e.Delivered.IsZero() || o.Remove(e.ID) != nil {
+			t.Errorf("%v passes for delivered, or fails: %v", other, err)
+		}
+	}
+	again, err := add(o, "host", "text")
+	s, unbegun := o.Begin()
+	if err = errors.Join(err, unbegun); err != nil || again.ID != first.ID {
+		t.Fatalf("it is another delivery, or fails: %v", err)
+	}
+	s.Told(again)
+	if anew, err := add(o, "host", "text"); err != nil || !anew.Delivered.IsZero() || o.Remove(anew.ID) != nil {
+		t.Errorf("a member who has been told cannot send it anew: %v", err)
+	}
+	s.End()
+	if files, _ := os.ReadDir(o.path); len(files) > 0 {
+		t.Errorf("%v stay", files)
+	}
 }

@@ -156,8 +156,15 @@ func (o Outbox) replace(name string, value any) error {
 	return draft.Install(name)
 }
 
-// Remove takes an entry out, whether or not it was delivered.
+// Remove takes an entry out, whether or not it was delivered, and leaves no fingerprint of it.
 func (o Outbox) Remove(id inbox.ID) error {
+	if err := o.disk.Remove(filepath.Join(o.path, fingerprintName(id))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return o.removeEntry(id)
+}
+
+func (o Outbox) removeEntry(id inbox.ID) error {
 	for _, path := range []string{o.pathOf(id), o.pathOf(id) + noteSuffix, o.pathOf(id) + hostsSuffix} {
 		if err := o.disk.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

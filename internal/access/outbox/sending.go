@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -76,16 +77,23 @@ func (s *Sending) Add(host, name string, content *io.SectionReader, vet func(*io
 	hashed := func(nonce home.Key) (inbox.Delivery, func() inbox.ID) {
 		return inbox.Delivery{Nonce: nonce, Name: e.Name, Content: io.NewSectionReader(content, 0, e.Size)}.Hashed()
 	}
+	idUnder := func(nonce home.Key) (inbox.ID, error) {
+		d, id := hashed(nonce)
+		_, err := io.Copy(io.Discard, d.Content)
+		return id(), err
+	}
 	earlier, _ := s.List() // one that cannot be read is not delivered either
 	for _, other := range earlier {
-		if sameInbox(other.Host, host) && other.Name == e.Name && other.Size == e.Size && !slices.Contains(s.past, other.ID) {
-			d, id := hashed(other.Nonce)
-			if _, err := io.Copy(io.Discard, d.Content); err != nil {
+		if inboxOf(other.Host) == inboxOf(host) && other.Name == e.Name && other.Size == e.Size && !slices.Contains(s.past, other.ID) {
+			if id, err := idUnder(other.Nonce); err != nil {
 				return e, err
-			} else if id() == other.ID {
+			} else if id == other.ID {
 				return other, s.prefer(other, host)
 			}
 		}
+	}
+	if expired, found, err := s.expiredAs(e, idUnder); found || err != nil { // after the list, which an entry leaves only once it has a fingerprint
+		return expired, err
 	}
 	label, err := json.Marshal(e.Label)
 	if err = cmp.Or(err, disk.MakeDir(s.path)); err != nil {
@@ -111,10 +119,13 @@ func (s *Sending) Add(host, name string, content *io.SectionReader, vet func(*io
 	return e, nil
 }
 
-func sameInbox(a, b string) bool {
-	one, err := claim.ParseLink(a)
-	other, otherErr := claim.ParseLink(b)
-	return a == b || cmp.Or(err, otherErr) == nil && one.Block == other.Block && claim.HostOf(a) == claim.HostOf(b)
+// inboxOf returns a text that is the same for all links to one inbox. Fingerprints depend on it, so it must never change.
+func inboxOf(host string) string {
+	link, err := claim.ParseLink(host)
+	if err != nil {
+		return host
+	}
+	return fmt.Sprintf("%x %d", link.Block[:], claim.HostOf(host))
 }
 
 // prefer puts a link before an entry's others. Those stay, since any of them may be the one that is not revoked.
