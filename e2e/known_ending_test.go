@@ -3,12 +3,10 @@
 package e2e
 
 import (
-	"errors"
 	"io"
 	"syscall"
 	"testing"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/mesh"
 )
@@ -34,11 +32,6 @@ func TestAGoProgramReadsNoEndThatItsPeerHasNotWritten(t *testing.T) {
 		w.check(err)
 	}
 	w.check(owner.Signal(syscall.SIGTERM))
-	var breach error
-	if _, err := io.ReadAll(client); err == nil {
-		breach = errors.New("the connection has ended in good order, although the site's program never closed it")
-	} else {
-		w.expectError("reading from a stopped router", err, mesh.ErrReset)
-	}
-	knownbug.Expect(t, "go-reads-eof-when-the-router-stops", breach)
+	_, err = io.ReadAll(client)
+	w.expectError("reading from a stopped router", err, mesh.ErrReset)
 }

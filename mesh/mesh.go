@@ -16,6 +16,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // Errors to test for with [errors.Is].
@@ -65,16 +66,17 @@ func (r Router) Open(ctx context.Context, network, address string) (net.Conn, er
 func (r Router) dial(ctx context.Context, network, address string, early bool) (net.Conn, error) {
 	remote := Addr{network, address}.redacted()
 	client, host, port, err := r.prepare(Addr{network, address})
-	var stream control.Stream
+	ctx = stream.WithStrictEnds(ctx, true)
+	var dialled control.Stream
 	if err == nil && early {
-		stream, err = client.Open(ctx, host, port)
+		dialled, err = client.Open(ctx, host, port)
 	} else if err == nil {
-		stream, err = client.Dial(ctx, network, host, port)
+		dialled, err = client.Dial(ctx, network, host, port)
 	}
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Addr: remote, Err: err}
 	}
-	return wrap(stream, anonymous(network), remote), nil
+	return wrap(dialled, anonymous(network), remote), nil
 }
 
 // Listen publishes BLOCK:PORT, where the block is the name given to "wick claim", until the listener is closed or

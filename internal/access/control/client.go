@@ -86,7 +86,7 @@ func (c Client) Ping(ctx context.Context, host string) (time.Duration, error) {
 
 // Dial implements Router.
 func (c Client) Dial(ctx context.Context, network, host string, port uint16) (Stream, error) {
-	conn, r, err := c.open(ctx, request{Op: opDial, Network: network, Name: host, Port: port, Visit: stream.VisitOf(ctx)})
+	conn, r, err := c.open(ctx, request{Op: opDial, Network: network, Name: host, Port: port, Visit: stream.VisitOf(ctx), Strict: stream.HasStrictEnds(ctx)})
 	if err != nil {
 		return nil, err
 	}

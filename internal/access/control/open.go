@@ -17,7 +17,7 @@ type Opener interface {
 
 // Open implements Opener.
 func (c Client) Open(ctx context.Context, host string, port uint16) (Stream, error) {
-	conn, _, err := c.open(ctx, request{Op: opOpen, Network: "tcp", Name: host, Port: port, Visit: stream.VisitOf(ctx)})
+	conn, _, err := c.open(ctx, request{Op: opOpen, Network: "tcp", Name: host, Port: port, Visit: stream.VisitOf(ctx), Strict: stream.HasStrictEnds(ctx)})
 	if err != nil {
 		return nil, err
 	}

@@ -21,10 +21,10 @@ type keptOpen struct{ *afterPeek }
 
 func (keptOpen) Close() error { return nil }
 
-// OpenWithReceipt is Open. Once both directions have ended, receipt waits until the site has taken all that was
+// OpenWithReceipt is Open with strict ends. Once both directions have ended, receipt waits until the site has taken all that was
 // written, and fails if it never will.
 func (c Client) OpenWithReceipt(ctx context.Context, host string, port uint16) (_ Stream, receipt func() error, _ error) {
-	conn, _, err := c.open(ctx, request{Op: opOpen, Network: "tcp", Name: host, Port: port, Receipt: true})
+	conn, _, err := c.open(ctx, request{Op: opOpen, Network: "tcp", Name: host, Port: port, Receipt: true, Strict: true})
 	if err != nil {
 		return nil, nil, err
 	}

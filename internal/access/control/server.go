@@ -61,7 +61,7 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 		hungUp()
 	}()
 
-	r, site, err := s.answer(stream.WithVisit(waiting, cmp.Or(req.Visit, "control")), req, socket)
+	r, site, err := s.answer(stream.WithStrictEnds(stream.WithVisit(waiting, cmp.Or(req.Visit, "control")), req.Strict), req, socket)
 	if err != nil {
 		r = reply{Error: newFailure(err)}
 	}

@@ -46,8 +46,9 @@ type request struct {
 	Holder   string   `json:"holder,omitempty"`
 	Port     uint16   `json:"port,omitempty"`
 	Receipt  bool     `json:"receipt,omitempty"`
-	Visit    string   `json:"visit,omitempty"` // see stream.WithVisit
-	Path     []byte   `json:"path,omitempty"`  // it may not be UTF-8
+	Visit    string   `json:"visit,omitempty"`  // see stream.WithVisit
+	Strict   bool     `json:"strict,omitempty"` // see stream.WithStrictEnds
+	Path     []byte   `json:"path,omitempty"`   // it may not be UTF-8
 	Listener uint64   `json:"listener,omitempty"`
 	Blocks   [][]byte `json:"blocks,omitempty"`
 	File     [32]byte `json:"file,omitzero"`

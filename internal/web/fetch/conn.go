@@ -57,6 +57,9 @@ type Stream interface {
 // Conn is a program's connection to a site. It passes all bytes as they are. While they are HTTP/1, it follows
 // the requests and their answers, and may go on with another stream. From the first that are not, it is raw for good.
 type Conn struct {
+	// StrictEnds is as in stream.WithStrictEnds, and is set before the first Read.
+	StrictEnds bool
+
 	datagrams bool
 
 	reading sync.Mutex // held by Read, to which these belong

@@ -42,6 +42,9 @@ func (c *Conn) outlast(cause error) error {
 	}
 	switch own := c.from.stream; step.Action {
 	case takeover.End:
+		if c.StrictEnds {
+			return cause
+		}
 		return io.EOF
 	case takeover.Fail:
 		return cause
