@@ -115,7 +115,9 @@ func (a *app) settleTakeBack(ctx context.Context, t takeBack) error {
 		a.unsaved = unsavedError{fmt.Errorf("%w: %w.\n"+
 			"Until one has, %san older copy of this directory would undo it.\n"+
 			"The router tells the mesh as soon as it runs with a friend up, and \"wick status\" says so until then. You need not repeat the command", control.ErrUntold, err, others)}
-	} else if site := state.Block(a.revokesAt); site != nil && len(site.Holders) > 0 {
+	} else if site := state.Block(a.revokesAt); site != nil && state.Following(site.Address) != nil {
+		a.awaitOthersWarned(ctx, site)
+	} else if site != nil && len(site.Holders) > 0 {
 		a.awaitWarned(ctx, site)
 	}
 	return a.checkNewest(ctx, t.narrowed)

@@ -137,7 +137,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			case a.unsaved != nil:
 				a.sayf("Revoked here, but the mesh has not been told yet, so any other router that serves %s accepts the link.", block.Name)
 			case a.onlyFollows(block):
-				a.sayf("Revoked here. This is a second router, so it cannot tell when the other routers of %s have heard.", block.Name)
+				a.sayf("Revoked, here and at any other second router of %s. Its first router refuses the link once the news has reached it.", block.Name)
 			default:
 				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
 			}

@@ -12,8 +12,7 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// warningWait is how long a revocation waits for a site's second routers. That outlasts every lease under which one may be serving.
-const warningWait = 30 * time.Second
+const waitingForWarned = "Waiting until no second router can honour the link..."
 
 var errUnwarned = errors.New("it is not sure that every second router will refuse the link")
 
@@ -36,11 +35,11 @@ func (a *app) awaitWarned(ctx context.Context, site *home.Block) {
 		hopeful := slices.ContainsFunc(unwarned, func(h control.Holder) bool {
 			return h.Obstacle != control.FollowerTooOld && h.Obstacle != control.FollowerOverruled || h.IsUp()
 		})
-		if !hopeful || time.Since(began) > warningWait {
+		if !hopeful || time.Since(began) > control.WarningWait {
 			break
 		} else if !told && time.Since(began) > time.Second {
 			told = true
-			a.sayf("Waiting until no second router can honour the link...")
+			a.sayf(waitingForWarned)
 		}
 	}
 	if len(unwarned) > 0 {
@@ -53,6 +52,30 @@ func (a *app) awaitWarned(ctx context.Context, site *home.Block) {
 		if hasProgram && h.Step != control.Invited && !h.HasLinks {
 			a.sayf("Note: the second router %q is away. If it runs a program or takes deliveries for %s, it honours the link there until the news reaches it.", h.Name, site.Name)
 		}
+	}
+}
+
+// awaitOthersWarned is awaitWarned at a second router, which knows the others only by their number.
+func (a *app) awaitOthersWarned(ctx context.Context, site *home.Block) {
+	var unwarned int
+	asked := make(chan error, 1)
+	go func() {
+		var err error
+		unwarned, err = a.router().AwaitWarned(ctx, site.Address.Host())
+		asked <- err
+	}()
+	var err error
+	select {
+	case err = <-asked:
+	case <-time.After(time.Second):
+		a.sayf(waitingForWarned)
+		err = <-asked
+	}
+	if err != nil {
+		a.unsaved = unsavedError{fmt.Errorf("%w, since they could not be asked: %w", errUnwarned, err)}
+	} else if unwarned > 0 {
+		a.unsaved = unsavedError{fmt.Errorf("%w.\n%d of the others did not confirm that, and nor did the first router.\n"+
+			"The mesh passes the news on by itself, so you need not repeat the command", errUnwarned, unwarned)}
 	}
 }
 

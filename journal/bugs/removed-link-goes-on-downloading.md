@@ -1,13 +1,17 @@
 # removed-link-goes-on-downloading
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-A second router that is cut off finishes a file that it had begun to send, even after `wick link remove` has succeeded.
+A second router that was cut off finished a file that it had begun to send, even after `wick link remove` had succeeded.
 
 **Found by.** An independent test of [arbiters that answer](../arbiters-that-answer.md), by a model, in 2 runs of 2. New requests got nothing.
 
-**Cause.** A lease is checked for each request, and not while its answer is sent.
+**Cause.** A lease was checked for each request, and not while its answer was sent.
 
-**What would fix it.** Pausing answers while there is no lease. That would also hold up honest readers' downloads in a split, and was not tried.
+**Fix.** Beyond its first 256 KiB, an answer from an unlisted site's follower goes on only under a lease. It pauses without one, and is cut after three minutes, which is as long as any connection outlasts an outage. The reader may then get the rest from another holder. A public site has no link to revoke, so its answers never pause.
 
-**Test.** `holders.TestAnAnswerEndsWithItsFollowersLease`, which is expected to fail.
+**Not chosen.** Cutting the answer at once would break downloads at each short gap between two leases, as when the first router has just gone off.
+
+**Cost.** An honest reader on the follower's side of a split now waits for the heal, where it got the rest of its file before. It could not have asked for another file there. What the connection's buffers held still arrives.
+
+**Test.** `holders.TestAnAnswerEndsWithItsFollowersLease`, which failed before.

@@ -149,6 +149,12 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		} else {
 			err = errors.ErrUnsupported
 		}
+	case opWaitWarned:
+		if warner, ok := s.router.(Warner); ok {
+			r.Unwarned, err = warner.AwaitWarned(ctx, req.Name)
+		} else {
+			err = errors.ErrUnsupported
+		}
 	case opKeepers, opDialKeeper, opMending:
 		return s.answerHistorian(ctx, req)
 	case opDeliver, opCollect:

@@ -18,6 +18,7 @@ const (
 	opWaitSaved    = "wait-saved"
 	opWaitCaughtUp = "wait-caught-up"
 	opWaitKept     = "wait-kept"
+	opWaitWarned   = "wait-warned"
 	opBlocks       = "blocks"
 	opClaims       = "claims"
 	opPing         = "ping"
@@ -63,6 +64,7 @@ type reply struct {
 	Blocks   [][]byte      `json:"blocks,omitempty"`
 	RTT      time.Duration `json:"rtt_ns,omitempty"`
 	WasHeld  bool          `json:"was_held,omitempty"`
+	Unwarned int           `json:"unwarned,omitempty"`
 	Keepers  Keepers       `json:"keepers,omitzero"`
 	Mending  Mending       `json:"mending,omitzero"`
 	Bytes    []byte        `json:"bytes,omitempty"`

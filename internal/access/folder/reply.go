@@ -1,15 +1,25 @@
 package folder
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"sync"
 )
 
+// underFirstLease is how much of a reply the lease covers under which its request was taken. A connection's buffers hold as much anyway.
+const underFirstLease = 256 << 10
+
+var errUnleased = errors.New("the second router cannot tell whether the reader's link has been revoked")
+
 // A reply is written by an errand, which may outlast its request. It holds no turn while the visitor reads.
 type reply struct {
 	errand *errand
 	header http.Header
+	// mayGoOn is asked before each Write that goes beyond underFirstLease, and may wait.
+	mayGoOn func() bool
+	size    int64 // of the body so far
+	cut     bool  // mayGoOn has refused
 
 	mu sync.Mutex
 	to http.ResponseWriter
@@ -39,6 +49,10 @@ func (r *reply) WriteHeader(status int) {
 func (r *reply) Write(p []byte) (n int, err error) {
 	r.WriteHeader(http.StatusOK)
 	r.errand.aside(elsewhere, func() {
+		if r.size += int64(len(p)); r.cut || r.size > underFirstLease && !r.mayGoOn() {
+			r.cut, err = true, errUnleased
+			return
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if err = errStalled; r.isWanted() {
@@ -49,13 +63,15 @@ func (r *reply) Write(p []byte) (n int, err error) {
 }
 
 // inTurn has a request answered by an errand. The visitor of one that gets stuck is told so, or else cut off.
-func (h *Handler) inTurn(w http.ResponseWriter, holder bool, answer func(http.ResponseWriter, *errand)) {
+func (h *Handler) inTurn(w http.ResponseWriter, holder bool, mayGoOn func() bool, answer func(http.ResponseWriter, *errand)) {
 	e := h.newErrand()
 	e.join(queue{".", holder})
-	r := &reply{errand: e, header: http.Header{}, to: w}
+	r := &reply{errand: e, header: http.Header{}, to: w, mayGoOn: mayGoOn}
 	err := e.attend(func() error {
 		answer(r, e)
-		r.WriteHeader(http.StatusOK)
+		if r.WriteHeader(http.StatusOK); r.cut {
+			return errUnleased
+		}
 		return nil
 	})
 	r.mu.Lock()

@@ -35,6 +35,8 @@ type Site interface {
 	AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
 	// AwaitConfirmed waits while a first holder is Unconfirmed, and followers that have returned with it may still be catching up.
 	AwaitConfirmed(context.Context)
+	// AwaitLease waits while a follower may have missed a revocation, and reports whether it may go on with a reader's answer.
+	AwaitLease(context.Context) bool
 	// CatchUp reports whether a follower has come to offer all changes that were made to the first holder's folder before the call.
 	CatchUp(context.Context) bool
 	// HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
@@ -116,6 +118,8 @@ func (s *loneSite) Published() edition.Vector {
 func (*loneSite) AwaitPublished(context.Context, []edition.Stamp) bool { return true }
 
 func (*loneSite) AwaitConfirmed(context.Context) {}
+
+func (*loneSite) AwaitLease(context.Context) bool { return true }
 
 func (*loneSite) CatchUp(context.Context) bool { return true }
 

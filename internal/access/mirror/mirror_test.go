@@ -443,6 +443,8 @@ func (*namedSite) HasChanged(context.Context, string) bool { return false }
 
 func (*namedSite) AwaitConfirmed(context.Context) {}
 
+func (*namedSite) AwaitLease(context.Context) bool { return true }
+
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, io.ErrClosedPipe
 }

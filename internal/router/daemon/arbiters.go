@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/arbiter"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
@@ -56,4 +58,15 @@ func (d *Daemon) noteNewWay(began time.Duration) {
 			s.Notify()
 		}
 	}
+}
+
+// AwaitWarned implements control.Warner.
+func (d *Daemon) AwaitWarned(ctx context.Context, host string) (int, error) {
+	s := d.siteAt(host)
+	if s == nil {
+		return 0, errNotHeld
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.WarningWait)
+	defer cancel()
+	return s.AwaitWarned(ctx), nil
 }

@@ -396,20 +396,28 @@ func (r stallingReader) Write(p []byte) (int, error) {
 }
 
 func TestAnAnswerEndsWithItsFollowersLease(t *testing.T) {
-	var breach error
-	play(t, func(t *testing.T) {
-		first, second := inStepPair(t)
-		large := strings.Repeat("film", 1<<18)
-		first.put(large)
-		second.serves(large)
-		reader := stallingReader{httptest.NewRecorder(), func() {
-			first.stop()
-			second.unanswered.Store(true)
-			time.Sleep(time.Minute)
-		}}
-		if second.files.ServeHTTP(reader, httptest.NewRequest(http.MethodGet, "/a.txt", nil)); reader.Body.Len() == len(large) {
-			breach = fmt.Errorf("all %d bytes arrive", len(large))
-		}
-	})
-	knownbug.Expect(t, "removed-link-goes-on-downloading", breach)
+	for _, returns := range []bool{false, true} {
+		play(t, func(t *testing.T) {
+			first, second := inStepPair(t)
+			large := strings.Repeat("film", 1<<18)
+			first.put(large)
+			second.serves(large)
+			var leasedAgain time.Time
+			reader := stallingReader{httptest.NewRecorder(), func() {
+				first.stop()
+				second.unanswered.Store(true)
+				time.Sleep(time.Minute)
+				if leasedAgain = time.Now().Add(2 * time.Minute); returns {
+					time.AfterFunc(time.Until(leasedAgain), func() { second.unanswered.Store(false) })
+				}
+			}}
+			defer func() {
+				cut, whole := recover() == any(http.ErrAbortHandler), reader.Body.String() == large
+				if whole != returns || cut == returns || time.Now().Before(leasedAgain) {
+					t.Errorf("with a new lease: %v, %d bytes arrive, %v before that is due, and the answer is cut: %v", returns, reader.Body.Len(), time.Until(leasedAgain), cut)
+				}
+			}()
+			second.files.ServeHTTP(reader, httptest.NewRequest(http.MethodGet, "/a.txt", nil))
+		})
+	}
 }

@@ -41,6 +41,8 @@ type ask struct {
 	URL  string    `json:"url"`
 	// Earlier asks instead what a follower shows at a name.
 	Earlier home.Path `json:"earlier,omitempty"`
+	// Revoked asks instead whether the holder has revoked these links. A first holder answers for its followers too.
+	Revoked []home.Link `json:"revoked,omitempty"`
 }
 
 // A gift answers an ask. Its bytes follow in a frame of their own.
@@ -143,7 +145,12 @@ func (s *Site) give(ctx context.Context, a *ask) (g *gift) {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	g = &gift{ID: a.ID, Status: http.StatusServiceUnavailable}
-	if a.Earlier != "" {
+	if len(a.Revoked) > 0 {
+		if s.hasRevoked(a.Revoked) {
+			g.Status = http.StatusOK
+		}
+		return g
+	} else if a.Earlier != "" {
 		if earlier, shown := s.showsAt(a.Port, string(a.Earlier)); shown {
 			g.Status, g.Earlier = http.StatusOK, &earlier
 		}
