@@ -10,7 +10,7 @@ If a second router could not read a day of its ledger, or had lost it, a restore
 
 **Fix.** A read error makes every restore unsure. The book lists the ledger's days, whose files are now emptied and never removed. A day that is gone makes all earlier times unsure.
 
-**Cost.** An empty file stays for each day with a change. A file that is cut short, and still there, passes unnoticed.
+**Cost.** An empty file stays for each day with a change. A file that is cut short has [its own entry](cut-ledger-passes-for-whole.md).
 
 **Tried and failed.** Nothing.
 

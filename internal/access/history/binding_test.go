@@ -5,11 +5,13 @@ package history
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -243,6 +245,32 @@ func TestARestoreNoticesADayThatTheLedgerHasLost(t *testing.T) {
 		}
 		s.expectPast(later, files{"renamed": "1", "still": "3"})
 	})
+}
+
+func TestARestoreNoticesADayOfTheLedgerThatIsCutShort(t *testing.T) {
+	for _, goesOn := range []bool{false, true} {
+		onStage(t, func(s *stage) {
+			f := s.follower(s.TempDir())
+			s.put(files{"novel": "1", "still": "2"})
+			then := s.put(files{"still": "3"})
+			ledger := filepath.Join(f.folder, filepath.Dir(mirror.OrdersFile), time.Now().UTC().Format(time.DateOnly))
+			before, err := os.ReadFile(ledger)
+			s.put(files{"renamed": "1"}, "novel")
+			f.stop()
+			must(s, errors.Join(err, os.WriteFile(ledger, before, 0o600)))
+			f.start(true)
+			var later time.Time
+			for i := 0; goesOn && i < 3; i++ { // by which the file outgrows what it was
+				later = s.put(files{"still": "4" + strconv.Itoa(i)})
+			}
+			if past, got := s.restore(then, nil); past.Sure {
+				s.Errorf("a restore gives %q, %+v", got, past)
+			}
+			if goesOn {
+				s.expectPast(later, files{"renamed": "1", "still": "42"})
+			}
+		})
+	}
 }
 
 func TestANewCopyTakesNoRepeatedOrderBeforeItKnowsItsFolder(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/access/mirror"
@@ -123,7 +124,7 @@ type book struct {
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Sealed counts the sealed versions of each day, so that a restore notices any that the copy's member has deleted.
 	Sealed map[string]int `json:"sealed,omitempty"`
-	// Days are those that have had a file in the ledger, so that a restore notices any that is gone.
+	// Days are those that have had a file in the ledger, so that a restore notices any that is gone or cut short.
 	Days []string `json:"days,omitempty"`
 	// Erased covers the times at which the versions stood that have been erased on order.
 	Erased   Stretch   `json:"erased,omitzero"`
@@ -142,7 +143,8 @@ type book struct {
 func (b *book) lostDays(there []string, now time.Time) []mirror.Version {
 	for _, name := range slices.Backward(b.Days) {
 		if _, found := slices.BinarySearch(there, name); !found {
-			lost, _ := time.Parse(time.DateOnly, name) // the machine's clock has named it, which may be off by hours
+			date, _, _ := strings.Cut(name, " ")
+			lost, _ := time.Parse(time.DateOnly, date) // the machine's clock has named it, which may be off by hours
 			return []mirror.Version{unseen(mirror.AnyFile, Stretch{1, min(lost.Add(2*day).UnixMilli(), now.UnixMilli())})}
 		}
 	}

@@ -151,7 +151,7 @@ func (c *Copy) Share(ctx context.Context, from, to Version) error {
 			return err
 		}
 		name := dayFile(time.Now())
-		return cmp.Or(appendTo(root, name, to.String()+"\n"), syncFile(root, name))
+		return cmp.Or(addToDay(root, name, to.String()+"\n"), syncDay(root, name))
 	})
 }
 

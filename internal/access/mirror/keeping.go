@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"iter"
 	"maps"
 	"os"
@@ -64,10 +65,23 @@ func (c *Copy) inRoot(do func(*os.Root) error) error {
 }
 
 // LedgerDays returns the days that have a file in the ledger, in order. No such file is ever removed.
+// A day whose file has been cut short is another day from then on, and has a space and the number of its cuts behind its date.
 func (c *Copy) LedgerDays() (days []string, _ error) {
+	root, err := os.OpenRoot(c.Folder)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	c.history.writing.Lock()
+	defer c.history.writing.Unlock()
 	files, err := os.ReadDir(filepath.Join(c.Folder, historyFolder))
 	for _, file := range files {
-		if _, other := time.Parse(time.DateOnly, file.Name()); other == nil {
+		day, other := time.Parse(time.DateOnly, file.Name())
+		if other != nil {
+			continue
+		} else if e, _ := extentOf(root, dayFile(day)); e.cuts > 0 {
+			days = append(days, fmt.Sprint(file.Name(), " ", e.cuts))
+		} else {
 			days = append(days, file.Name())
 		}
 	}
@@ -133,7 +147,7 @@ func (c *Copy) Store(lines []Version, orders []byte) error {
 		if err := root.MkdirAll(historyFolder, 0o777); err != nil {
 			return err
 		} else if name := dayFile(time.Now()); len(lines) > 0 {
-			if err := cmp.Or(appendTo(root, name, text.String()), syncFile(root, name)); err != nil {
+			if err := cmp.Or(addToDay(root, name, text.String()), syncDay(root, name)); err != nil {
 				return err
 			}
 		}

@@ -197,9 +197,9 @@ func (c *Copy) rewriteLedger(root *os.Root, keep func(*Version) bool) (err error
 		case unread != nil:
 			err = cmp.Or(err, unread)
 		case changed && kept.Len() == 0: // the empty file shows that the day is not lost, and takes no room
-			err = cmp.Or(err, (&pass{root: root}).truncate(dayFile(day), 0), syncFile(root, dayFile(day)))
+			err = cmp.Or(err, shrinkDay(root, dayFile(day), func() error { return (&pass{root: root}).truncate(dayFile(day), 0) }))
 		case changed:
-			err = cmp.Or(err, replace(root, dayFile(day), &kept))
+			err = cmp.Or(err, shrinkDay(root, dayFile(day), func() error { return replace(root, dayFile(day), &kept) }))
 		}
 	}
 	return err
@@ -243,7 +243,7 @@ func (p *pass) writeHistory() error {
 		lines.WriteString(v.String() + "\n")
 	}
 	name := dayFile(time.Now())
-	if err := appendTo(p.root, name, lines.String()); err != nil {
+	if err := addToDay(p.root, name, lines.String()); err != nil {
 		return err
 	}
 	p.unsynced[name] = true
@@ -257,13 +257,22 @@ func (p *pass) writeHistory() error {
 func (p *pass) syncHistory() error {
 	err := p.writeHistory()
 	for name := range p.unsynced {
-		failed := syncFile(p.root, name)
+		failed := p.syncOwn(name)
 		if failed == nil {
 			delete(p.unsynced, name)
 		}
 		err, p.touched[path.Dir(name)] = cmp.Or(err, failed), true
 	}
 	return err
+}
+
+func (p *pass) syncOwn(name string) error {
+	if path.Dir(name) != historyFolder {
+		return syncFile(p.root, name)
+	}
+	p.history.writing.Lock()
+	defer p.history.writing.Unlock()
+	return syncDay(p.root, name)
 }
 
 // historyDays returns the days that have a file, in order.
@@ -417,7 +426,7 @@ func (c *Copy) adoptBin(ctx context.Context, root *os.Root) error {
 			lines.WriteString(v.String() + "\n")
 		}
 		h.mu.Unlock()
-		if err := cmp.Or(root.MkdirAll(historyFolder, 0o777), appendTo(root, name, lines.String()), syncFile(root, name)); err != nil {
+		if err := cmp.Or(root.MkdirAll(historyFolder, 0o777), addToDay(root, name, lines.String()), syncDay(root, name)); err != nil {
 			return err
 		}
 	}
