@@ -29,6 +29,7 @@ const (
 	ErrBadLink     LeftOutError = "a symbolic link to something that is not published"
 	ErrEndlessLink LeftOutError = "a symbolic link to a folder above it, which would make the site endless"
 	ErrSpecial     LeftOutError = "neither a file nor a folder"
+	ErrLongPath    LeftOutError = "its path in the folder has over 4,096 bytes"
 	ErrUnreadable  LeftOutError = "cannot be read"
 	ErrRoutersOwn  LeftOutError = "a router's directory, or a copy of one"
 	ErrReceived    LeftOutError = "an inbox's folder, whose files are only for you"
@@ -250,7 +251,9 @@ func (t *tree) step(directory, name string) (place, listed string, _ error) {
 		}
 	}
 	target, err := filepath.EvalSymlinks(filepath.Join(t.top, place))
-	if err == nil && target != filepath.Join(t.top, place) {
+	if errors.Is(err, syscall.ENAMETOOLONG) && info.Mode().Type()&^fs.ModeDir == 0 { // only the path from the system's root is too long
+		return place, name, nil
+	} else if err == nil && target != filepath.Join(t.top, place) {
 		place, err = t.placeOf(target)
 	}
 	switch link := info.Mode().Type() == fs.ModeSymlink; {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -185,6 +186,9 @@ func (w walk) into(found entry, parent *directoryFiles) error {
 			e.name = path + e.name
 			if e.isDir() {
 				e.name += "/"
+			}
+			if len(e.name) > edition.MaxName {
+				e.err = ErrLongPath
 			}
 			if !e.isDir() || e.err != nil {
 				w.visit(e)
