@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func (w *world) inetd(owner, reader *localmesh.Router, program string, args ...s
 			_ = command.Run() // the client reports a failure
 		}
 	}))
-	return w.forward(reader, host, "1000")
+	return w.forward(reader, host, "1000", "--ssh="+strconv.FormatBool(filepath.Base(program) == "sshd"))
 }
 
 func TestCurl(t *testing.T) {

@@ -49,6 +49,7 @@ func forwardAddCommand(a *app) *cobra.Command {
 		Args:    arguments(2, 3),
 	}
 	udp := udpFlag(cmd)
+	ssh := cmd.Flags().Bool("ssh", false, "let ssh through, although its usual settings tell the site your login name and public keys")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var marked bool
 		args[len(args)-1], marked = cutProtocol(args[len(args)-1])
@@ -56,7 +57,8 @@ func forwardAddCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := a.checkNotSSH(f, args[1:]); err != nil {
+		f.SSH = *ssh && !f.UDP
+		if err := a.checkNotSSH(&f, args[1:]); err != nil {
 			return err
 		}
 		mesh := a.news(cmd.Context())
@@ -80,8 +82,8 @@ func forwardAddCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// checkNotSSH stops a member at a terminal from forwarding to ssh's port unawares, and tells a script.
-func (a *app) checkNotSSH(f home.Forward, service []string) error {
+// checkNotSSH refuses a forward to ssh's port unless it is meant for ssh. A yes at a terminal makes it so.
+func (a *app) checkNotSSH(f *home.Forward, service []string) error {
 	const (
 		sshPort = 22
 		harm    = "Through a forward, ssh's usual settings tell the site your login name and public keys."
@@ -90,12 +92,10 @@ func (a *app) checkNotSSH(f home.Forward, service []string) error {
 	if err != nil {
 		return err
 	}
-	if _, port, err := resolveService(state, service); err != nil || port != sshPort || f.UDP {
+	if _, port, err := resolveService(state, service); err != nil || port != sshPort || f.UDP || f.SSH {
 		return err
-	} else if !a.attended() {
-		a.sayf("%s", harm)
-	} else if !a.agrees(harm + " Add it all the same?") {
-		return errors.New(`nothing was added: for ssh, see "wick connect --help"`)
+	} else if f.SSH = a.attended() && a.agrees(harm+" Add it all the same?"); !f.SSH {
+		return errors.New("nothing was added. " + harm + ` See "wick connect --help", or add --ssh if you give ssh settings of its own`)
 	}
 	return nil
 }

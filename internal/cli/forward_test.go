@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"errors"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -17,7 +15,12 @@ func forwardsToSSH(t *testing.T, a *app) bool {
 		t.Fatal(err)
 	}
 	a.path = dir.Path("")
-	return a.checkNotSSH(home.Forward{}, []string{claim.Address{1}.Host() + ":22"}) == nil
+	var f home.Forward
+	added := a.checkNotSSH(&f, []string{claim.Address{1}.Host() + ":22"}) == nil
+	if added != f.SSH {
+		t.Errorf("it is added: %v, and carries ssh: %v", added, f.SSH)
+	}
+	return added
 }
 
 func TestAForwardForSSHTakesTheMembersYes(t *testing.T) {
@@ -31,9 +34,7 @@ func TestAForwardForSSHTakesTheMembersYes(t *testing.T) {
 func TestNoScriptForwardsSSHUnawares(t *testing.T) {
 	m, a := atTerminal(nil)
 	a.typed, a.out = nil, &m.screen
-	var breach error
 	if forwardsToSSH(t, a) {
-		breach = errors.New("the forward is added, with only a warning")
+		t.Error("the forward is added")
 	}
-	knownbug.Expect(t, "ssh-forward-names-the-reader", breach)
 }

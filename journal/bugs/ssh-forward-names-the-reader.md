@@ -1,17 +1,22 @@
 # ssh-forward-names-the-reader
 
-State: open. Rank 1. Harm: exposure.
+State: fixed. Rank 1. Harm: exposure.
 
-ssh through a forward tells the site your login name and public keys, and only a forward to port 22 that is added at a terminal is refused until you agree.
+ssh through a forward told the site your login name and public keys.
 
 **Found by.** A review of the manual against the program, by a model. The manual and the help said not to, but `wick forward add` took port 22 without a word.
 
 **Cause.** ssh sees only `localhost`, so the recipe's guard for `*.wick` does not apply. All that follows ssh's banner is encrypted, so the router cannot take the name out.
 
-**Fixed so far.** At a terminal the command says the harm, and adds nothing unless the member says yes.
+**Fix.** The router resets any connection through a forward that begins with `SSH-`, on any port, and `wick status` says why. Only a forward that was added with `--ssh`, or with a yes at a terminal, lets it through. Without either, `wick forward add` refuses port 22.
 
-**Tried and failed.** Refusing scripts too was not built. A script that names settings of its own with `ssh -F` is safe, works with 0.7.0, and looks the same to the router.
+**Tried and failed.** First the command only warned, and then it asked for a yes at a terminal. Scripts, other ports and existing forwards went on as before.
+Refusing ssh on every forward, with no way to allow it, was built next. `e2e.TestSSH` then failed: ssh with settings of its own is safe through a forward, and works with 0.7.0.
 
-**What to try.** Let a forward refuse any connection that begins with `SSH-`, on any port, unless the forward has a stored word that allows it. Existing forwards to port 22 would get that word.
+**Not chosen.** Giving existing forwards to port 22 that word by themselves. Their members have never been asked, and the manual of 0.7.0 said not to use a forward for ssh.
 
-**Test.** `cli.TestAForwardForSSHTakesTheMembersYes`, and `cli.TestNoScriptForwardsSSHUnawares`, which is expected to fail.
+**Cost.** Whoever uses a forward for ssh must add it again with `--ssh`. The router cannot see which settings ssh then has. `state.json` has one more field.
+
+**Elsewhere.** By the proxy and `wick tun`, ssh is given a name that ends in `.wick`, so the recipe's guard applies.
+
+**Test.** `e2e.TestAForwardCarriesNoSSHOnAnyPortUnasked`, `cli.TestNoScriptForwardsSSHUnawares` and `cli.TestAForwardForSSHTakesTheMembersYes`.

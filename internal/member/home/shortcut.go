@@ -19,7 +19,12 @@ func (n Nickname) grantID() string { return grantID("nickname", n.Name, n.Host) 
 
 func (f Subscription) grantID() string { return grantID("subscription", f.Host) }
 
-func (f Forward) grantID() string { return grantID("forward", f.Listen, f.Host, f.Port, f.UDP) }
+func (f Forward) grantID() string {
+	if f.SSH { // so that an old disk hears when that is taken back
+		return grantID("forward for ssh", f.Listen, f.Host, f.Port)
+	}
+	return grantID("forward", f.Listen, f.Host, f.Port, f.UDP)
+}
 
 // ConfirmShortcut is ConfirmFriend for one of those.
 func (s *State) ConfirmShortcut(shortcut interface{ grantID() string }, mesh Mesh) {
@@ -175,6 +180,10 @@ func (s *State) takeForward(item sealed.Item) {
 	}
 	if f.Host = s.unveiled(f.Host); !slices.Contains(s.Forwards, f) {
 		const waits = "A later forward waits for your word: run \"wick forward add %s\", and paste %s:%d"
-		s.remark(Remark{Text: fmt.Sprintf(waits, naming.Quote(f.LocalEnd()), cmp.Or(f.Host, "LINK"), f.Port)})
+		typed := naming.Quote(f.LocalEnd())
+		if f.SSH {
+			typed += " --ssh"
+		}
+		s.remark(Remark{Text: fmt.Sprintf(waits, typed, cmp.Or(f.Host, "LINK"), f.Port)})
 	}
 }

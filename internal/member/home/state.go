@@ -89,6 +89,8 @@ type Forward struct {
 	Host   string `json:"host"` // a block's full host name, never a nickname
 	Port   uint16 `json:"port"`
 	UDP    bool   `json:"udp,omitempty"`
+	// SSH says that the member has let it carry ssh.
+	SSH bool `json:"ssh,omitempty"`
 }
 
 // A Nickname lets NAME.wick stand for a block's host name on this router.

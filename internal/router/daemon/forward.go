@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 
@@ -29,14 +30,46 @@ func (d *Daemon) openForward(f home.Forward) opener {
 	}
 }
 
+// sshBanner is how every ssh client begins. Its login name and keys follow encrypted, so the router could not take them out.
+const sshBanner = "SSH-"
+
+func sshRefusal(f home.Forward) error {
+	return fmt.Errorf("ssh has been refused at the forward %s, since its usual settings would tell the site your login name and public keys:"+
+		` see "wick connect --help", or add the forward again with --ssh if you give ssh settings of its own`, f.Listen)
+}
+
+// withoutSSH is a stream to a site that takes no bytes which begin with sshBanner.
+type withoutSSH struct {
+	relay.Wrapper
+	refuse func()
+	begun  []byte // up to the length of sshBanner
+}
+
+func (c *withoutSSH) Write(p []byte) (int, error) {
+	if c.begun = append(c.begun, p[:min(len(p), len(sshBanner)-len(c.begun))]...); string(c.begun) == sshBanner {
+		c.refuse()
+		c.Abort()
+		return 0, stream.ErrReset
+	}
+	return c.Conn.Write(p)
+}
+
 func (d *Daemon) forwardConnections(ctx context.Context, listener net.Listener, f home.Forward) {
+	defer d.problems.keep("ssh "+f.Listen, nil)
 	relay.Accept(ctx, listener, func(ctx context.Context, local net.Conn) {
 		remote, err := d.Open(stream.WithVisit(ctx, f.Listen+" "+relay.Caller(local)), f.Host, f.Port)
 		if err != nil {
 			relay.Abort(local)
 			return
 		}
-		relay.Join(local, remote)
+		if f.SSH {
+			relay.Join(local, remote)
+			return
+		}
+		relay.Join(local, &withoutSSH{Wrapper: relay.Wrapper{Conn: remote}, refuse: func() {
+			d.problems.keep("ssh "+f.Listen, sshRefusal(f))
+			relay.Abort(local)
+		}})
 	})
 }
 
