@@ -184,7 +184,7 @@ func (o *outcomeOfOrder) checkOtherNames(after []history.Recollection) error {
 			switch {
 			case v.Size == 0 || slices.ContainsFunc(r.Erasures, func(e history.Erasure) bool { return r.Name != "" && e.Takes.Takes(v) }):
 			case v.Hollow && texts[v.Sum]:
-				o.sayf("%s had the same text before it was renamed, and that version is sealed without a file of its own. So it may lose its text too.", printable(v.Name))
+				o.sayf("%s had the same text before it was renamed, and that version is sealed without a file of its own. If wick 0.7.0 has sealed it, it may lose its text too.", printable(v.Name))
 			case !v.Kept || v.Hollow:
 			case here && !under && texts[v.Sum]:
 				names = append(names, v.Name)

@@ -204,7 +204,7 @@ func (b *bin) bind(ctx context.Context, inv inventory, e Erasure, named []string
 	bound.judgeSealed(named)
 	bound.lookAround(b.keeper.Site, b.inContact())
 	bound.Takes = setOf(bound.ids)
-	return bound.Receipt, bound.handOver(ctx, texts)
+	return bound.Receipt, cmp.Or(bound.handOver(ctx, texts), b.fillHollows(inv, bound.Takes))
 }
 
 func (b *binding) judgeSealed(named []string) {

@@ -12,12 +12,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // expectReceipt gives a new order, and wants its receipt to leave just some things.
@@ -85,6 +87,57 @@ func TestAnErasureLeavesItsTextToTheNameThatItWasRenamedFrom(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALargeVersionThatIsSealedHollowGetsItsTextBeforeAnErasureTakesThat(t *testing.T) {
+	long.Test(t)
+	film := strings.Repeat("the only cut ", largestTwin/10)
+	for what, c := range map[string]struct {
+		names         []string // each of which it has for SealDays and more
+		endSealed     bool
+		erased, stays []string
+	}{
+		"in the bin":        {[]string{"novel", "telling"}, false, []string{"telling"}, []string{"novel"}},
+		"sealed":            {[]string{"novel", "telling"}, true, []string{"telling"}, []string{"novel"}},
+		"last of a chain":   {[]string{"novel", "fable", "telling"}, false, []string{"telling"}, []string{"novel", "fable"}},
+		"all but the first": {[]string{"novel", "fable", "telling"}, true, []string{"fable", "telling"}, []string{"novel"}},
+	} {
+		onStage(t, func(s *stage) {
+			f, times, gone := s.follower(s.TempDir()), map[string]time.Time{}, []string{}
+			for i, name := range c.names {
+				times[name] = s.put(files{name: film}, gone...)
+				if gone = []string{name}; i > 0 {
+					f.skip(SealDays+2, true)
+				}
+			}
+			if s.put(nil, gone...); c.endSealed {
+				f.skip(SealDays+2, true)
+			}
+			if size := sizeOf(f.folder); size > len(film)*3/2 {
+				s.Errorf("%s: the copy takes %d bytes for a film of %d", what, size, len(film))
+			}
+			for _, name := range c.erased {
+				s.order(name, false, f)
+				f.skip(ErasureDays+1, true)
+				f.expectNoTrace(name)
+			}
+			for _, name := range c.stays {
+				if _, got := s.restore(times[name], s.key()); got[name] != film {
+					s.Errorf("%s: %s is lost", what, name)
+				}
+			}
+		})
+	}
+}
+
+func sizeOf(folder string) (size int) {
+	_ = filepath.Walk(folder, func(_ string, info os.FileInfo, err error) error { // this returns no error
+		if err == nil && !info.IsDir() {
+			size += int(info.Size())
+		}
+		return nil
+	})
+	return size
 }
 
 // mount has the bin's versions lie on a disk of their own, and returns what unplugs that, or plugs it in again.

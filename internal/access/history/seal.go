@@ -19,6 +19,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -42,7 +43,7 @@ const (
 	SealDays = 30
 	// sealedAtOnce is how many versions leave the bin together.
 	sealedAtOnce = 10_000
-	// largestTwin bounds a renamed file that is sealed with bytes of its own. A larger one goes on sharing those of its new name, to save room.
+	// largestTwin bounds a renamed file that is sealed with bytes of its own. A larger one is sealed hollow, to save room.
 	largestTwin = 1 << 20
 	// twinBatch stands for the folder in the bin that such a file has never had.
 	twinBatch      = mirror.BinFolder + "/renamed/renamed/"
@@ -164,11 +165,7 @@ func (b *bin) seal(ctx context.Context, owner claim.PublicKey) error {
 	if !c.HasDayBefore(before) {
 		return nil
 	}
-	public, err := ssh.NewPublicKey(ed25519.PublicKey(owner[:]))
-	if err != nil {
-		return err
-	}
-	to, err := agessh.NewEd25519Recipient(public) //nolint:staticcheck // it is not post-quantum, but no other key is signed into every claim
+	to, err := recipientOf(owner)
 	if err != nil {
 		return err
 	}
@@ -185,15 +182,23 @@ func (b *bin) seal(ctx context.Context, owner claim.PublicKey) error {
 	return err
 }
 
+func recipientOf(owner claim.PublicKey) (age.Recipient, error) {
+	public, err := ssh.NewPublicKey(ed25519.PublicKey(owner[:]))
+	if err != nil {
+		return nil, err
+	}
+	return agessh.NewEd25519Recipient(public) //nolint:staticcheck // it is not post-quantum, but no other key is signed into every claim
+}
+
 // sealSome removes a version only once its sealed one is durable. One that cannot be sealed, as on a full disk, stays as it is.
 func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to age.Recipient, before int64) (more bool, _ error) {
 	b.keeper.erasing.Lock()
 	defer b.keeper.erasing.Unlock()
-	_, all, err := b.versions(ctx, c)
+	known, all, err := b.versions(ctx, c)
 	if err != nil {
 		return false, err
 	}
-	twins := twinsOf(c, all, before)
+	twins := twinsOf(c, all, before, known.Erasures)
 	done, folders, days := map[mirror.Version]string{}, map[string]bool{}, map[string]int{}
 	for v := range all {
 		if more = len(done) == sealedAtOnce; more || ctx.Err() != nil {
@@ -225,18 +230,21 @@ func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to ag
 	return more && failed == nil, cmp.Or(failed, err)
 }
 
-// twinsOf says where the texts lie of the small versions from before a time that have no file of their own, as after a rename.
-// Once those are sealed, an erasure of the other name could not tell that they need its file.
-func twinsOf(c *mirror.Copy, all iter.Seq[mirror.Version], before int64) map[filelist.Sum]string {
-	twins := map[filelist.Sum]string{}
+// twinsOf says which versions have the texts of those from before a time that have no file of their own, as after a rename.
+// It prefers those that no erasure is about to take.
+func twinsOf(c *mirror.Copy, all iter.Seq[mirror.Version], before int64, erasures []Erasure) map[filelist.Sum]mirror.Version {
+	twins := map[filelist.Sum]mirror.Version{}
 	for v := range all {
-		if v.End != mirror.Current && v.Until.Time < before && v.Size > 0 && v.Size <= largestTwin && !c.HasFile(v) {
-			twins[v.Sum] = ""
+		if v.End != mirror.Current && v.Until.Time < before && v.Size > 0 && !c.HasFile(v) {
+			twins[v.Sum] = mirror.Version{}
 		}
 	}
+	isDoomed := func(v mirror.Version) bool {
+		return slices.ContainsFunc(erasures, func(e Erasure) bool { return e.Takes.Has(idOf(v)) })
+	}
 	for v := range all {
-		if at, wanted := twins[v.Sum]; wanted && at == "" && c.HasFile(v) {
-			twins[v.Sum] = v.Place
+		if found, wanted := twins[v.Sum]; wanted && (found.Place == "" || isDoomed(found)) && c.HasFile(v) {
+			twins[v.Sum] = v
 		}
 	}
 	return twins
@@ -257,20 +265,48 @@ func openText(root *os.Root, v mirror.Version, twin string) (*os.File, error) {
 	return nil, nil
 }
 
-func sealOne(root *os.Root, name string, v mirror.Version, twin, label string, to age.Recipient) error {
-	folder := path.Dir(name)
-	content, err := openText(root, v, twin)
+func sealOne(root *os.Root, name string, v, twin mirror.Version, label string, to age.Recipient) error {
+	shared := twin.Place
+	if v.Size > largestTwin {
+		shared = ""
+	}
+	content, err := openText(root, v, shared)
 	if err != nil {
 		return err
 	}
-	if content == nil {
-		v.Place = ""
-	} else {
+	v.Place = cmp.Or(v.Place, twinBatch+v.Name)
+	whole, err := headOf(v, to)
+	if content != nil {
 		defer content.Close()
-		v.Place = cmp.Or(v.Place, twinBatch+v.Name)
 	}
+	if err != nil {
+		return err
+	} else if content != nil {
+		return writeSealed(root, name, whole, label, func(w io.Writer) error { return encrypt(w, content, to) })
+	}
+	v.Place = ""
+	hollow, err := headOf(v, to)
+	if err != nil {
+		return err
+	}
+	return writeSealed(root, name, hollow, label, func(w io.Writer) (err error) {
+		if twin.Place != "" {
+			_, err = fmt.Fprintf(w, needLayout, idOf(twin), whole)
+		}
+		return err
+	})
+}
+
+func headOf(v mirror.Version, to age.Recipient) (string, error) {
 	var head bytes.Buffer
-	if err := cmp.Or(encrypt(&head, strings.NewReader(v.String()), to), root.MkdirAll(folder, 0o777)); err != nil {
+	err := encrypt(&head, strings.NewReader(v.String()), to)
+	return base64.StdEncoding.EncodeToString(head.Bytes()), err
+}
+
+// writeSealed gives a sealed file its name only once it is whole and durable.
+func writeSealed(root *os.Root, name, head, label string, rest func(io.Writer) error) error {
+	folder := path.Dir(name)
+	if err := root.MkdirAll(folder, 0o777); err != nil {
 		return err
 	}
 	unfinished := path.Dir(folder) + "/" + unfinishedFile
@@ -278,8 +314,8 @@ func sealOne(root *os.Root, name string, v mirror.Version, twin, label string, t
 	if err != nil {
 		return err
 	}
-	if _, err = fmt.Fprintln(file, base64.StdEncoding.EncodeToString(head.Bytes()), label); err == nil && content != nil {
-		err = encrypt(file, content, to)
+	if _, err = fmt.Fprintln(file, head, label); err == nil {
+		err = rest(file)
 	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		_ = root.Remove(unfinished) // it may have taken the disk's last room
