@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// underFirstLease is how much of a reply the lease covers under which its request was taken. A connection's buffers hold as much anyway.
+// underFirstLease is how much of a reply the lease covers under which its request was taken. It also bounds each piece that is written.
 const underFirstLease = 256 << 10
 
 var errUnleased = errors.New("the second router cannot tell whether the reader's link has been revoked")
@@ -48,6 +48,19 @@ func (r *reply) WriteHeader(status int) {
 
 func (r *reply) Write(p []byte) (n int, err error) {
 	r.WriteHeader(http.StatusOK)
+	for len(p)-n > underFirstLease && err == nil {
+		var more int
+		more, err = r.writePiece(p[n:][:underFirstLease])
+		n += more
+	}
+	if err != nil {
+		return n, err
+	}
+	last, err := r.writePiece(p[n:])
+	return n + last, err
+}
+
+func (r *reply) writePiece(p []byte) (n int, err error) {
 	r.errand.aside(elsewhere, func() {
 		if r.size += int64(len(p)); r.cut || r.size > underFirstLease && !r.mayGoOn() {
 			r.cut, err = true, errUnleased

@@ -71,16 +71,19 @@ func (s *Site) hasRevoked(links []home.Link) bool {
 	return all
 }
 
+// NeedsLeaseThroughout reports whether this is a follower of a site whose links can be revoked.
+func (s *Site) NeedsLeaseThroughout() bool {
+	if s.first() {
+		return false
+	}
+	b := s.block()
+	return b == nil || !b.Public()
+}
+
 // AwaitLease implements folder.Site. The first holder takes a follower without a lease to honour no link, so that one must also
 // pause the answers that it has begun. It does so for as long as a connection outlasts an outage.
 func (s *Site) AwaitLease(ctx context.Context) bool {
-	mayGoOn := func() bool {
-		if s.first() || s.view().AsFollower().IsLeased() {
-			return true
-		}
-		b := s.block()
-		return b != nil && b.Public()
-	}
+	mayGoOn := func() bool { return !s.NeedsLeaseThroughout() || s.view().AsFollower().IsLeased() }
 	if mayGoOn() {
 		return true
 	}
