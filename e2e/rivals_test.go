@@ -227,6 +227,25 @@ func TestTheSecondOfTwoUnlistingsWithoutNewsTakesNoSiteBack(t *testing.T) {
 	})
 }
 
+func TestABackupOfAnUnlistingWithoutNewsTakesNoSiteBack(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		if err := unlistTwice(t, func(w *world, friend, copied *localmesh.Router) {
+			for _, listing := range []string{"--unlisted", "--public", "--unlisted"} {
+				w.fails(copied, "exit status 3", "claim", "essays", listing)
+			}
+			backup := t.TempDir() + "/later.age"
+			w.run(copied, "backup", backup, "--key-file", backup+".key")
+			friend.Kill()
+			w.run(friend, "restore", backup, "--key-file", backup+".key")
+			w.check(friend.Start(w.ctx))
+			w.shows(friend, "site list", "superseded")
+		}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAnUnlistingWithoutNewsSaysThatItCouldLose(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 2, [][2]int{{0, 1}})

@@ -11,7 +11,7 @@ If you unlisted a public site on its router and later on one from an earlier bac
 **Fix.** Such a claim [stays on its disk](../unchecked-routers.md) until the router has caught up. If another router has signed one meanwhile, it is never posted, and the site counts as superseded here.
 
 **Elsewhere.** If the router from the backup catches up first, it has the site, just as if it had unlisted that with news. The other then steps down.
-A backup that is made meanwhile has the claim, and a router that restores it does not withhold it.
+A backup that is made meanwhile has [its own entry](backup-has-an-unposted-claim.md).
 
 **Cost.** `state.json` has a further key. The site is not served while that cannot be written.
 

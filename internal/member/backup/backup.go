@@ -23,7 +23,7 @@ import (
 
 const (
 	kind    = "wick backup"
-	version = 6        // 1 lacks links and the origin, 2 the keys of links, 3 their eras and tag keys, 4 inboxes, and 5 salts, tallies and whose the seeds are
+	version = 7        // 1 lacks links and the origin, 2 the keys of links, 3 their eras and tag keys, 4 inboxes, 5 salts, tallies and whose the seeds are, and 6 Undated
 	maxSize = 64 << 20 // about 80,000 blocks
 )
 
@@ -49,6 +49,8 @@ type Backup struct {
 	Own     home.Key `json:"own,omitzero"`
 	// Followed names the blocks that the router served by invitation. Only a new invitation brings those back.
 	Followed []string `json:"followed,omitempty"`
+	// Undated marks the claims that must not reach the mesh before their router has news.
+	Undated []home.Undated `json:"undated,omitempty"`
 }
 
 // Of collects a backup. With names it holds just those blocks, and no seed, which would own all the others.
@@ -73,7 +75,13 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 			kept := block.Clone()
 			kept.Holders = slices.DeleteFunc(kept.Holders, func(h home.Holder) bool { return h.Paused }) // the format has no such invitation
 			b.Blocks = append(b.Blocks, kept)
+			if undated := state.Withheld(block); undated != nil {
+				b.Undated = append(b.Undated, *undated)
+			}
 		}
+	}
+	if len(b.Undated) == 0 {
+		b.Version = 6 // which release 0.7.0 can restore
 	}
 	return b, b.verify()
 }
@@ -94,7 +102,12 @@ func (b *Backup) Restore(owner home.Owner) []Restored {
 	var restored []Restored
 	owner.AddSeeds(b.Keyring())
 	for _, block := range b.Blocks {
+		had := owner.State.BlockAt(block.Address)
+		isNew := had == nil || had.Claim != block.Claim
 		here := owner.AddBlock(block.Clone()).Clone()
+		if undated := (&home.State{Undated: b.Undated}).Withheld(&here); undated != nil && isNew && here.Claim == block.Claim {
+			owner.State.Undated = append(owner.State.Undated, *undated)
+		}
 		restored = append(restored, Restored{here.Name, block.Name, here.Host(), &here})
 	}
 	for _, key := range b.Keys {
