@@ -10,7 +10,7 @@ After `wick keys remove --new`, secret links were still boxed for the lost phras
 
 **Fix.** Any phrase that goes to paper without having been stored takes the earlier one's place. If the new one goes to a file, links are boxed for friends' words.
 
-**Elsewhere.** A disk from before the new phrase boxes further links for the earlier one, until the command is repeated there.
+**Elsewhere.** A disk from before the new phrase has [its own entry](old-disk-boxes-for-a-lost-phrase.md).
 
 **Cost.** None.
 

@@ -126,10 +126,12 @@ func (o Owner) LearnReaderKeys() {
 func (d *Dir) RemoveKeys(network string, keep func(*State, *Keyring) error) error {
 	return d.updateBoth(func(state *State, ring *Keyring) error {
 		Owner{Network: claim.NetworkNamed(network), State: state, Ring: ring}.LearnReaderKeys()
-		if len(ring.Seeds)+len(ring.Keys) > 0 {
+		hadKeys, paper := len(ring.Seeds)+len(ring.Keys) > 0, state.Paper
+		err := keep(state, ring)
+		if replacesPaper := paper != (Key{}) && paper != state.Paper; hadKeys || replacesPaper {
 			state.noteKeysRemoved()
 		}
-		return keep(state, ring)
+		return err
 	}, func(state *State, before, after *Keyring) error {
 		if err := d.commit(state); err != nil {
 			return err

@@ -132,12 +132,23 @@ func (s *State) noteKeysRemoved() {
 	s.Recalled.Remarks = slices.DeleteFunc(s.Recalled.Remarks, func(r Remark) bool { return r.Text == KeysAgain })
 }
 
-func keysItem(removal uint32) sealed.Item {
-	return sealed.Item{Kind: sealed.KeysRemoved, Name: fmt.Sprint(removal)}
+// keysItem also has enough of the Paper to tell it from another.
+func (s *State) keysItem(removal uint32) sealed.Item {
+	item := sealed.Item{Kind: sealed.KeysRemoved, Name: fmt.Sprint(removal)}
+	if s.Paper != (Key{}) {
+		item.Data = string(s.Paper[:4])
+	}
+	return item
 }
 
+// compareKeys takes no Paper from an item, since a thief of the disk could have made that.
 func (s *State) compareKeys(item sealed.Item) {
-	if !slices.ContainsFunc(s.Choices[keysChoice], func(removal uint32) bool { return keysItem(removal) == item }) {
-		s.remark(Remark{Text: KeysAgain})
+	if slices.ContainsFunc(s.Choices[keysChoice], func(removal uint32) bool { return s.keysItem(removal).Name == item.Name }) {
+		return
+	}
+	s.remark(Remark{Text: KeysAgain})
+	if s.Paper != (Key{}) && item.Data != s.keysItem(0).Data {
+		s.Paper = Key{}
+		s.remark(Remark{Text: "You have replaced the phrase that this disk knew, so it now locks other sites' secret links for your friends' words."})
 	}
 }

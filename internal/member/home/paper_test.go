@@ -72,3 +72,24 @@ func TestADiskFromBeforeThePhraseBoxesLinksOnceItHasOpenedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldDiskBoxesNoLinkForAPhraseThatWasReplaced(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		d := granting(t)
+		trust := func(seed phrase.Seed) {
+			check(t, d.RemoveKeys("local", func(s *State, _ *Keyring) error { s.TrustPaper(seed); return nil }))
+		}
+		trust(phrase.Seed{7})
+		old := copyOf(t, d.Path(""))
+		if replaced {
+			trust(phrase.Seed{8})
+		} else {
+			check(t, own(d, func(o Owner) error { o.AddSeed(phrase.Seed{9}); return nil }))
+			trust(phrase.Seed{7})
+		}
+		must(old.Compare(itemsOf(d), meshOf(d)))
+		if s := must(old.State()); (s.Paper == Key{}) != replaced {
+			t.Errorf("if the phrase was replaced (%v), the old disk boxes links for %x", replaced, s.Paper)
+		}
+	}
+}

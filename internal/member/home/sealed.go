@@ -79,7 +79,7 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 	}
 	items = append(items, s.shortcutItems(ending)...)
 	if removals := s.Choices[keysChoice]; len(removals) > 0 {
-		items = append(items, keysItem(removals[len(removals)-1]))
+		items = append(items, s.keysItem(removals[len(removals)-1]))
 	}
 	for i := range items {
 		if items[i].Kind != sealed.Block {
