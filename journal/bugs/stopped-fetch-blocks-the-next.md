@@ -10,7 +10,7 @@ If `wick release fetch` was killed, or its terminal was closed, the same command
 
 **Fix.** The folder is tried at the start, and made once the release has passed. After a wrong checksum, wick asks whether the friend still has the file.
 
-**Elsewhere.** `wick release offer` clears its own unfinished folder. If the friend offers the same release again, a fetch that asks in the moment between the two copies still fails, and calls it damaged.
+**Elsewhere.** `wick release offer` clears its own unfinished folder. If the friend offers the same release again, a fetch that asks in the moment between the two copies still fails, and [says why](small-wrong-messages.md).
 
 **Cost.** One more request after a wrong checksum.
 

@@ -39,13 +39,14 @@ func feedOf(text string) document {
 
 func TestCataloguesAsPeopleWriteThem(t *testing.T) {
 	for text, want := range map[string]string{
-		"\ufeffThe Shelf\r\n\r\nEssays @\r\n":                             "The Shelf: Essays=@/",
-		"Shelf\rEssays @\rPoems @/p\r":                                    "Shelf: Essays=@/; Poems=@/p",
-		"http://@/a\tEssays":                                              ": Essays=@/a",
-		"# Shelf\n- [Essays](http://@/), by Ada\n* Poems: <@/p>.":         "Shelf: Essays, by Ada=@/; Poems=@/p",
-		"Essays (new) — http://@/a.":                                      ": Essays (new)=@/a",
-		"Es\x1b[2Jsays\u202e @":                                           ": Es [2Jsays=@/",
-		"Shelf\nNickname library.wick\nTypo x@\nWeb https://example.org/": "Shelf: ",
+		"\ufeffThe Shelf\r\n\r\nEssays @\r\n":                                     "The Shelf: Essays=@/",
+		"Shelf\rEssays @\rPoems @/p\r":                                            "Shelf: Essays=@/; Poems=@/p",
+		"http://@/a\tEssays":                                                      ": Essays=@/a",
+		"# Shelf\n- [Essays](http://@/), by Ada\n* Poems: <@/p>.":                 "Shelf: Essays, by Ada=@/; Poems=@/p",
+		"\x1b[1mEssays\x1b[0m \x1b[01;31m\x1b[K@\x1b[m\nPoems \x1b[32m@/p\x1b[0m": ": Essays=@/; Poems=@/p",
+		"Essays (new) — http://@/a.":                                              ": Essays (new)=@/a",
+		"Es\x1b[2Jsays\u202e @":                                                   ": Es [2Jsays=@/",
+		"Shelf\nNickname library.wick\nTypo x@\nWeb https://example.org/":         "Shelf: ",
 		"<title>index.md</title><h1>The <i>Shelf</i></h1><li><a href=http://@/>Long\nessays</a> by Ada<li><a href=/own>Own</a>": "The Shelf: Long essays by Ada=@/",
 		"<title>/</title><h1>/</h1><p>Essays <a href=http://@/a>http://@/a</a><br>Poems @/p\nPlays @/q<script>'@'</script>":     ": Essays=@/a; Poems=@/p; Plays=@/q",
 		"<a href=http://@/a>One</a>, <a href=http://@/b>Two</a>":                                                                ": One=@/a; Two=@/b",

@@ -24,6 +24,7 @@ const (
 
 var (
 	linkInText   = regexp.MustCompile(`(?i)(?:\]?\(|<)?((?:https?://)?[a-z0-9.-]{24,}\.wick\b(?::\d+)?(?:/[^\s<>")|]*)?)[)>]?\.?`)
+	colourCode   = regexp.MustCompile(`\x1b\[[0-9;]*[mK]`) // as in a list that was pasted from a terminal
 	lineElements = strings.Fields("p div li tr br dt h1 h2 h3 h4 h5 h6 ul ol table pre section article nav footer blockquote")
 )
 
@@ -37,7 +38,7 @@ type page struct {
 
 // readPage lists each line that has a link to another site, under the rest of that line. A plain text's first line is its title.
 func readPage(d document) (p page) {
-	text := strings.ReplaceAll(string(d.text), "\r", "\n")
+	text := colourCode.ReplaceAllString(strings.ReplaceAll(string(d.text), "\r", "\n"), "")
 	if d.html {
 		p, text = readHTML(d)
 	} else if first, _, _ := strings.Cut(strings.TrimSpace(text), "\n"); !linkInText.MatchString(first) {

@@ -43,6 +43,9 @@ func (s Source) Content(file File) ([]byte, error) {
 	if start, err := s(file.Hash, 0); err == nil && len(start) == 0 {
 		return nil, fmt.Errorf("that friend has just stopped offering %s", file.Name)
 	}
+	if more, err := s(file.Hash, uint32(len(content))); err == nil && len(more) > 0 {
+		return nil, fmt.Errorf("that friend stopped offering %s for a moment, so run this again", file.Name)
+	}
 	return nil, fmt.Errorf("the %s that came has been altered or damaged, so it was not kept", file.Name)
 }
 

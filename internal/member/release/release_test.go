@@ -87,6 +87,19 @@ func TestAFileThatIsWithdrawnHalfwayIsNotCalledAltered(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsOfferedAnewHalfwayIsNotCalledAltered(t *testing.T) {
+	asks := 0
+	source := Source(func(_ Hash, from uint32) ([]byte, error) {
+		if asks++; asks == 2 || from >= 3 {
+			return nil, nil
+		}
+		return []byte("new")[from:][:1], nil
+	})
+	if _, err := source.Content(List(sums).Files()[0]); err == nil || !strings.Contains(err.Error(), "for a moment") {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestAnEndlessListIsRefused(t *testing.T) {
 	endless := Source(func(Hash, uint32) ([]byte, error) { return make([]byte, 400), nil })
 	if _, err := endless.List(func(List) error { return nil }); err == nil {
