@@ -49,7 +49,7 @@ func forwardAddCommand(a *app) *cobra.Command {
 		Args:    arguments(2, 3),
 	}
 	udp := udpFlag(cmd)
-	ssh := cmd.Flags().Bool("ssh", false, "let ssh through, although its usual settings tell the site your login name and public keys")
+	ssh := cmd.Flags().Bool("ssh", false, "let ssh through, which usually tells your login name and keys")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var marked bool
 		args[len(args)-1], marked = cutProtocol(args[len(args)-1])
