@@ -33,6 +33,25 @@ What stands is a hostile arbiter. Two majorities may share only that one, and do
 
 **Withheld news is no longer part of this.** [Arbiters now answer](../arbiters-that-answer.md), so a router in between can only stop a follower. What stands is an edit that no reader has seen, and an arbiter that lies.
 
+**A fourth attempt, and the argument as it stands.** A fifth model sought a fix for the edit that no reader has seen, and found none. This is for somebody else to refute.
+
+1. The promises have a follower serve while its first router is off. Take a run in which it does, and gives the page P at some time.
+2. Take the same run, but have the member save Q over P a minute earlier, on the computer whose router is off or cut off. No byte leaves that computer in either run.
+3. The follower's disk, clock and packets are the same in both, so it gives P in the second too.
+
+So only the second step can be attacked, and these ways do not.
+
+| Way | Why it fails |
+| --- | --- |
+| Make the folder read-only while the router is off | A router that is killed or cut off cannot do that first. It would also keep a writer from her own files |
+| Have another program watch the folder | That is the router again, and can be off or cut off too |
+| Mark each answer of a lone follower | The reader still gets P |
+| Let a follower serve alone only after an orderly stop | The edit can follow that stop |
+
+In both runs every reader has had P throughout, and wick has told nobody that Q is published. So no confirmed write is lost and no reader sees the site go back. What is broken is the 15 s for copying, counted from a save that no router has seen.
+
+For a lying arbiter, quorums that share two arbiters would outvote one liar. With the usual three arbiters, one side would then need all of them, so one that is off stops either edits or the follower. Two liars would pass as before, and doors cost nothing. That was argued, and not built.
+
 **Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 
 **Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder.

@@ -14,4 +14,6 @@ A `GET` that was recorded in a first packet can reach a site again when four thi
 
 **Open again.** A later review of the limits, by a model, found a design that has not been tried. The argument holds only for a holder that acts on a first packet. A program could get first requests only after the handshake, perhaps just in the first minutes after a start, which would cost a round trip then.
 
+**That design was weighed, and not built.** A slow clock reaches the recording's stamp as long after the start as it is slow. So a wait of five minutes only asks for a clock that is six minutes slow, and every owner would pay a round trip after each start.
+
 **Test.** `daemon.TestOldDisksEverywhereTakeNoEarlierStamp`, which is expected to fail.

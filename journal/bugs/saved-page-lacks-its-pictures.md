@@ -12,6 +12,15 @@ A page of an unlisted program that you save in Chromium lacks each picture that 
 
 The extension was then made to mark other sites' requests, which it cannot do for a save's. That is commit 52718711, and it saved pages whole. An independent test of it, by a model, found [two ways round](certificate-reaches-an-alias.md), and it was taken out.
 
-**What to try.** Admit such a request only for the alias of the last page that the gate has served, and never once a TLS tunnel has been admitted.
+**Weighed, and not built.** A later model read the gate and both leaks.
+
+| Way | What is wrong with it |
+| --- | --- |
+| Admit such a request only for the alias of the last page that was opened, and never after a TLS tunnel | The gate cannot see which tab is saved. With a public page in one tab and the program opened later in another, saving the first still stores the program's files. A page from an earlier tab still lacks its pictures |
+| Answer from what the gate has already passed to that page | The same leak for known addresses, and a lazy picture was never passed |
+| Turn `no-store` into `no-cache` for pictures, so that Chromium's cache has them | It admits nothing new, since that cache is kept apart for each site. It does not help a lazy picture |
+| Also switch lazy loading off | Chromium has one switch for all sites, so each gallery would be fetched whole over its owner's line |
+
+The test below and `browser.TestTheBrowsersOwnRequestsReachNoAlias` send the same request and want opposite answers. So a fix must come from the browser's side, as the last two rows do, and needs a test in a real browser.
 
 **Test.** `browser.TestChromiumGetsThePartsOfAPageThatItSaves` is expected to fail.

@@ -15,4 +15,6 @@ No rate mends it for every folder. Any byte that was not read in the last 15 s m
 
 **Open again.** A later review of the limits, by a model, found a design that has not been tried. The argument takes every file system as allowed. wick could trust only those whose kernel keeps a time of change, and on others have a folder with a second router change only at `wick confirm`.
 
+**That design was weighed, and not built.** It brings no such edit to a second router any sooner, so the test below would still fail. It only renames the delay, and gives the same delay to every ordinary edit on a share or a FAT disk, which arrives in seconds today. That would break the promise that a published folder is live.
+
 **Test.** `folder.TestAnEditThatLeavesNoTraceArrivesInTime`, which is expected to fail.
