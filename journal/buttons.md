@@ -25,7 +25,7 @@ compares words just as one at the page does, so `friend confirm` has `--words`.
 
 ## What remains
 
-Publishing and opening an inbox write by another path, so their subjects are compared just before the command runs, and not under its lock.
+Publishing and opening an inbox write by another path, which at first [did not compare their subjects under its lock](bugs/button-races.md).
 A folder is known by the names at its top, since a site publishes whatever is put there later anyway.
 
 ## A wrong guess
