@@ -39,10 +39,6 @@ func (s First) step() {
 	if len(followers) > 0 && s.due(&s.countAt, countEvery) {
 		s.keepReceipts(followers)
 	}
-	if !s.arbitrated && !slices.ContainsFunc(s.Missing(followers), func(key home.Key) bool { return !s.reachesArbiters(key) && !s.panelOf(key).Waived }) {
-		s.arbitrated = true
-		s.changed()
-	}
 	s.waited = s.waited || s.vouches && s.hasWaited(followers)
 	if len(followers) > 0 && s.dating && s.record.stage == idle && s.due(&s.lookAt, SignpostEvery) && s.owesSignpost(followers) {
 		s.prepare(followers)
