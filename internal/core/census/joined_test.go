@@ -69,3 +69,16 @@ func BenchmarkAReviewAmong2400Doors(b *testing.B) {
 		c.CutOff()
 	}
 }
+
+// On either side of a split, each review counts the doors.
+func BenchmarkAReviewInASplit(b *testing.B) {
+	c, _ := remembering(b, 900)
+	for _, d := range c.Known[:360] {
+		c.table.Withdraw(time.Second, d.Door)
+	}
+	c.table.Tick(time.Minute)
+	for b.Loop() {
+		c.Review(true)
+		c.CutOff()
+	}
+}

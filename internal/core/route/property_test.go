@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -108,7 +109,7 @@ func newChaos(t testing.TB, seed uint64) *chaos {
 	c.afterStep = func() {
 		for a := range c.touched {
 			if c.err == nil {
-				c.err = c.findLoop(a)
+				c.err = cmp.Or(c.findLoop(a), c.checkRouted(a))
 			}
 		}
 		clear(c.touched)
@@ -119,6 +120,21 @@ func newChaos(t testing.TB, seed uint64) *chaos {
 	}
 	c.run(c.upTo(2 * time.Second))
 	return c
+}
+
+// checkRouted compares the short answer on a door with the long one.
+func (c *chaos) checkRouted(a claim.Address) error {
+	var hops [MaxFriends]Hop
+	for _, r := range c.routers {
+		if r.table == nil {
+			continue
+		}
+		route := r.table.Route(a, hops[:])
+		if routed, repairing := r.table.Routed(a); routed != (route.Local || len(route.Hops) > 0) || repairing != route.Repairing {
+			return fmt.Errorf("router %d: routed is %v and repairing %v, but the route is %+v", r.id, routed, repairing, route)
+		}
+	}
+	return nil
 }
 
 func (c *chaos) strike() {
