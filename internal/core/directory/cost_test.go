@@ -124,3 +124,31 @@ func BenchmarkSpreading(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 }
+
+// BenchmarkAnOldDisk reports how long a router that lacks 7% of 25,000 beacons needs to catch up beside an informed friend:
+// alone, and if it also has a friend on an empty disk, which runs always or a tenth of the time.
+func BenchmarkAnOldDisk(b *testing.B) {
+	const blocks = 25_000
+	for name, runsOneIn := range map[string]int{"alone": 0, "empty-friend": 1, "starved-empty-friend": 10} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				m, present := newMesh(b, 1), filled(blocks)
+				old := present.Clone()
+				for i := range blocks * 7 / 100 {
+					present.Preload(network, record(i, 1, 2, 0))
+				}
+				informed := m.line(2, present)
+				r := m.add(old)
+				m.join(r, informed[0], 2*step)
+				if runsOneIn > 0 {
+					empty := m.add(NewMemoryStore())
+					m.join(empty, r, 2*step)
+					m.join(empty, informed[1], 2*step)
+					m.watch = func() { empty.paused = int(m.now/(10*step))%runsOneIn != 0 }
+				}
+				b.ReportMetric(m.within(time.Minute, "it catches up", r.CaughtUp).Seconds(), "s")
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
