@@ -8,6 +8,7 @@ A hostile friend can hold up each start of your router for 2 minutes, if it keep
 
 **How it showed.** In simulation, a friend that brought 4,500 records slowly delayed the catch-up by 42 s. One that says nothing costs 20 s, as one that is off does.
 Among real routers, an honest friend that ran for 50 ms in every 2 s [held up a restart for 33 s](../second-check-of-0.7.md), though another friend was sound. It came up after 10 s, and then had its own 20 s.
+After a power cut, the slow friend can be one that [fills an empty disk on a starved machine](../late-offers.md#an-old-disks-first-page).
 
 **Cause.** Catching up waits for every friend that is up.
 
