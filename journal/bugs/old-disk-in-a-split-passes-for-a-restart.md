@@ -24,4 +24,15 @@ wick now claims one version only beside old disks that something within reach gi
 
 **Open again.** A later review of the limits, by a model, found a design that has not been tried. The two need not be told apart. A first router that knows of a second could wait at every start until that, or its arbiters, have answered.
 
+**Tried and failed.** That design is commit a790b547, and the next one removes it. A first router that had not met a follower since its start served only once most of that follower's arbiters were within reach.
+The test below then passed. Of the other tests of `holders`, one failed in its one run: `TestWhatWasPublishedByDayStaysSoAfterARestartAtNight`. The model, whole routers and the audit were not played.
+
+| What stands against it | Why |
+| --- | --- |
+| Every restart on the smaller side of a split takes the folder down there | The router cannot tell that from a snapshot. It breaks the promise that sites serve their side of a split, for an ordinary fault, to mend a case that also needs a snapshot which no friend gives away |
+| The first row is only half mended | If the arbiters are on the snapshot's side, it serves the earlier files to readers who have had the later ones. A follower that keeps up causes no signpost, so the arbiters know nothing of those edits |
+| The second row stays | That disk knows of no follower to wait for |
+
+**What to try.** Wait only if some friend has not answered either, since an answering friend's sealed page gives most snapshots away. That still darkens a router that restarts beside a cut line, so the promise and the audit's check **served** would need a decision first.
+
 **Test.** `holders.TestASnapshotInASplitYieldsNoSecondVersion` has the first row, and is expected to fail.
