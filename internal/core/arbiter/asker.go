@@ -102,9 +102,16 @@ func (a *Asker) newPoll(q Question) *poll {
 	for _, door := range q.Doors {
 		p.lines = append(p.lines, &line{poll: p, door: door, agreedAt: never})
 	}
+	p.spreadAt = p.began + p.crossing(q.Many) // further doors would only slow a long question down
 	p.task.Run = p.run
 	a.Loop.Wake(&p.task)
 	return p
+}
+
+// crossing returns how much longer than the shortest question this one takes on the slowest line, if it goes to so many doors at once.
+func (p *poll) crossing(doors int) time.Duration {
+	bytes := (len(p.padded) - leastAbout) * claim.AddressSize * min(doors, opensAtOnce)
+	return time.Duration(bytes/slowestLine) * time.Second
 }
 
 // pad hides how many addresses a question has, and which is which.

@@ -115,8 +115,7 @@ func (l *line) hear() {
 func (l *line) patience() time.Duration {
 	patience := max(sched.Doubled(leastPatience, l.broken, Lease), 2*l.trip) + time.Duration(len(l.asked)-1)*answerGap
 	if !l.answered {
-		bytes := (len(l.poll.padded) - leastAbout) * claim.AddressSize * min(len(l.poll.lines), opensAtOnce)
-		patience += time.Duration(bytes/slowestLine) * time.Second
+		patience += l.poll.crossing(len(l.poll.lines))
 	}
 	return patience
 }
@@ -136,7 +135,9 @@ func (l *line) take(record []byte) {
 	if l.unsent = nil; len(l.asked) > 0 { // the door has yet to get all addresses
 		return
 	}
-	l.answered = true
+	if !l.answered { // the other doors have had as long for the list
+		l.answered, l.poll.spreadAt = true, min(l.poll.spreadAt, now+l.trip/2+lookEvery)
+	}
 	if _, ok := fixed.Cut(record, &a); !ok || a.Digest != l.poll.own() {
 		l.retryAt = now + sched.Doubled(againAfter, l.disagreed/2, Lease)
 		l.disagreed++

@@ -276,3 +276,16 @@ func TestManyLinksDoNotDelayALease(t *testing.T) {
 	}
 	knownbug.Expect(t, "many-links-keep-a-slow-router-from-serving", breach)
 }
+
+func TestALongQuestionGoesToJustEnoughArbitersAtFirst(t *testing.T) {
+	long.Test(t)
+	c := newCourt(t, 8, 7, nil)
+	c.question.About = make([]claim.Address, 1000)
+	before, list := c.onLine, 1024*claim.AddressSize
+	if c.leased(2*time.Second, nil) == 0 {
+		t.Error("it has no lease")
+	}
+	if sent := c.onLine - before; sent > (c.question.Many+2)*list {
+		t.Errorf("its line has carried %.1f times the list", float64(sent)/float64(list))
+	}
+}
