@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -27,22 +29,41 @@ func (e *essays) askDuringStart(r *localmesh.Router, gap time.Duration, readers 
 	return got, after
 }
 
+// askDuringLoneReturn stops a site's two holders, which are friends, and starts one again. That waits 20 s for the silent
+// other before its search, so its readers' hellos are then seconds apart.
+func askDuringLoneReturn(t testing.TB, firstReturns bool) (got []string, after []time.Duration) {
+	w, first, _ := newRing(t, 8)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	e.invite(first, second)
+	time.Sleep(30 * time.Second)
+	second.Kill()
+	first.Kill()
+	returning := second
+	if firstReturns {
+		returning = first
+	}
+	return e.askDuringStart(returning, 400*time.Millisecond, w.mesh[3:]...)
+}
+
 // The news that stops a follower can come a second after it has begun to serve, and must find no reader still waiting.
-// This one waits 20 s for a silent friend before its search, so its readers' hellos are then seconds apart.
 func TestAllWhoWaitForAReturningFollowerAreAnsweredAtOnce(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
-		w, first, _ := newRing(t, 8)
-		second := w.mesh[2]
-		e := w.publishEssays(first)
-		e.invite(first, second)
-		time.Sleep(30 * time.Second)
-		second.Kill()
-		first.Kill()
-		got, after := e.askDuringStart(second, 400*time.Millisecond, w.mesh[3:]...)
-		if slices.Contains(got, "") || slices.Max(after)-slices.Min(after) > time.Second {
+		if got, after := askDuringLoneReturn(t, false); slices.Contains(got, "") || slices.Max(after)-slices.Min(after) > time.Second {
 			t.Errorf("readers get %q after %v", got, after)
 		}
+	})
+}
+
+func TestAllWhoWaitForAReturningFirstHolderAreAnsweredAtOnce(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		var breach error
+		if got, after := askDuringLoneReturn(t, true); slices.Contains(got, "") || slices.Max(after)-slices.Min(after) > 300*time.Millisecond {
+			breach = fmt.Errorf("readers are answered after %v to %v", slices.Min(after), slices.Max(after))
+		}
+		knownbug.Expect(t, "returning-first-holder-misses-its-readers", breach)
 	})
 }
 
