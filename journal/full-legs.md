@@ -46,6 +46,8 @@ A page is *neither* if it is not whole and not refused within 30 s. The last col
 4. **A visitor that loses its place after 15 s is refused.** It was sent round, and came back too late.
 5. **While nobody new comes, the oldest go first.** An older test wants 120 pages of a crowd of 400, and 0.7.0 gave 190 by serving some after 97 s. The first four rules gave 115, and this one 125.
 
+With all five, 600 simulated routers played a split with four busy sites once. No page failed either way. The slowest 1% fell from 21.8 to 13.7 s, and the median rose from 1.3 to 2.2 s.
+
 ## What failed
 
 - **Dropping written answers** that cannot leave in time ended nearly all waits too, in a prototype. But the program answered four times as many requests in vain.
@@ -60,4 +62,4 @@ A page is *neither* if it is not whole and not refused within 30 s. The last col
 
 On a line of a few Mbit/s, a small answer now waits its turn behind a crowd's pages, where it could overtake them. After an overload, a few more of its last visitors are refused: 133 for 120 in the first case.
 
-A leg that is over nine tenths full still keeps pages at about 13 s for a minute after an outage, and [an outage's backlog](bugs/big-owner-backlog.md) waits a minute for its refusal. [A slow program](bugs/slow-program-takes-in-a-crowd.md) can still be given too much.
+A leg that is over nine tenths full still keeps pages at about 13 s for a minute after an outage, and [an outage's backlog](bugs/big-owner-backlog.md) waits a minute for its refusal. [A slow program](bugs/slow-program-takes-in-a-crowd.md) can still be given too much. [A narrow relay beyond the guard](bugs/full-relay-has-pages-sent-again.md) is not seen by the holder at all.

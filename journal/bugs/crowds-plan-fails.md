@@ -26,6 +26,8 @@ A third run of the last row stopped after 42 s, when the audit found a router's 
 
 [Tolls](../tolls.md) do not end it, since they never make a reader draw another entry.
 
+A holder sees only its own leg, and a page fits a flow's first credit. So pages that wait at any narrow router beyond the guard are not [refused in time](../full-legs.md), as those before a full leg are.
+
 **Cost.** Up to five more large packets for each tunnel after a start. A small mesh whose lines are all that narrow has about eight doors.
 
 **Test.** `node.TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry` is expected to fail. No page is late in it if the entry's line is wide. `node.TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers` and `node.TestAReaderLeavesAnEntryThatHasFoundItsLineThin` show the part that is fixed.
