@@ -80,3 +80,24 @@ The same model read every change to tests, the audit and the promises in these c
 | `daemon`: the tests' folders give their list | As strict | A folder now needs that word, and the tests fetch the list |
 | `e2e`: the island has 13 routers | As strict | The test is expected to fail, and with 8 it often could not show its bug |
 | Promises | As strict | One limit is now called an exception, which means that it must be fixed |
+
+## After `701559c6`
+
+The same model read each later change that took a line from a test or from `.ci`, up to `4271144f`. It planted no faults. The last three rows are its own changes, so they have no verdict.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `node.TestRoutesLeaveAStallingLinkAsSoonAsASteadyOne` | **Weaker** in one part | It asks whether the link's route is usable, and no longer whether it is a next hop. That is right after two stalls, and stricter for leaving the link. Before the second stall nothing called for it |
+| CI plays each test of whole routers with [a seed](seeds.md) | As strict in one run | Limits and loads are the same, and a failure or a skip comes back from the seed's process. But repeated runs of one commit no longer try other draws, which now takes `.ci/seeded fresh` |
+| `e2e`: a program's output is not read in virtual time | As strict | Its only callers there run `cp`, whose failure still counts |
+| Tests of many links, a full guard, lost slot keys, an ailing entry and steady downloads | Stricter | They were expected to fail, and must now pass with the same loads |
+| A busy reader without heralds | Stricter | It must pass, also for an unlisted site |
+| A request that meets a restarting program | Stricter | Each request must be answered, where a refusal sufficed, also after 12 s. The fetch that followed the restart is gone, and the waiting ones show the same |
+| Hellos for a sleeping owner | Stricter | They come twice as fast, and at most 2,048 may wait in place of 11,184. That bound is now the product's own constant, so the test would follow if it were raised |
+| A ZIP of many files | Stricter | It must stay within the same memory, and must not pass for examined |
+| Routing's property test | Stricter | It has one more invariant |
+| The harnesses of `tunnel` and `route`, a fuzz target's seeds, an owner's wait for its openers, and a toll's stored form | As strict | They follow code that has changed, and demand the same |
+| Promises | No promise was reworded | Exceptions went with their fixes, and three newly found bugs were added |
+| Five tests that were expected to fail: a week in the outbox, a Go program's end, `link remove` in an island, an answer past its lease, and a script's forward to ssh | Not checked by another | They must now pass |
+| `e2e.TestSSH` and `stopped.txtar` | Not checked by another | Their forwards have `--ssh`, and the second also demands a refusal without it |
+| The model's planting for a follower without a lease | Not checked by another | It plants the same fault in a condition that now has a name |
