@@ -6,7 +6,7 @@ We call that *undercutting*. A model said that it names 12 to 14% of owners, whe
 ## The study
 
 `wick-lab leaks --undercut` gives every link of an observer the cost 1, and tells the analyses so. It has one coalition, since several would all undercut at once.
-These runs have [study U's flags](../docs/lab.md#leak-studies), with and without `--undercut`, and tolls. Each seed generated its mesh. A cell has the percentage of owners named by visiting, and that of readers named by a site.
+These runs have [study U's flags](../docs/lab.md#leak-studies), with and without `--undercut`, and tolls. Each seed generated its mesh, but for the last row. A cell has the percentage of owners named by visiting, and that of readers named by a site.
 
 | Mesh | Links | Honest observers | Undercutting |
 | --- | --- | --- | --- |
@@ -17,8 +17,10 @@ These runs have [study U's flags](../docs/lab.md#leak-studies), with and without
 | Seed 5 | | 4.3; 4.2 | 8.6; 8.0 |
 | Seed 1 | Simulated tunnels, with one pacer | 5.6; 4.2 | 9.2; 8.0 |
 | Seed 2 | | 3.9; 3.9 | 9.1; 9.8 |
+| `lanternwick-steady`, 9,000 routers | | 4.2; 2.5 | 9.4; 7.3 |
 
 **The leak is there.** With ideal links, 9.5% of owners are named against 4.2, and 10.3% of readers against 5.0. With the leg's width it is 12.1% of owners against 5.6.
+The last row had `--owners 3000 --length 100s --warmup 25s --lure 800 --probe 8 --tunnels`, and with the width gave 11.9% against 6.1.
 Analyses of routing and of flows alone gain nothing that five seeds can show.
 
 ## What failed

@@ -52,8 +52,28 @@ A full second metric for guards alone has the same mismatch. The plan's model sc
 
 ## Speed
 
-**It did not end the lottery either.** Ten fresh meshes of 9,000 routers were simulated on shared uplinks. The slowest 1% of pages took over 2 s in seven of them without wide doors, and in seven of nine with them. The median rose by 85 ms.
-The slow pages were those of the three busiest sites. The model had promised two bad draws of eighteen. Routing's bytes were not compared.
+**It did not end the lottery either.** Each row is a fresh mesh, and both builds had the one pacer. The fetches are those of seconds 10 to 50, also the 0.2% whose holder or reader was dead.
+
+    wick-lab generate MESH --routers 9000 --seed SEED --duration 110s --apart 300 --off-grade    # then fold --stand-ins 2700
+    wick-lab sim MESH --shared-uplinks --unknown-uplinks --age foreseen --warmup 25s --observe=false --seed SEED
+
+A cell has the pages that failed; their median and slowest 1% in seconds; and the share of the bytes that came in time.
+
+| Seed | Before | Wide doors |
+| --- | --- | --- |
+| 821 | 700; 1.18; never; 91.1% | 48; 1.26; 1.6; 89.8% |
+| 822 | 467; 1.20; never; 88.3% | 220; 1.29; 29.7; 86.3% |
+| 823 | 54; 1.18; 1.9; 89.5% | 99; 1.27; 2.9; 88.1% |
+| 824 | 58; 1.18; 1.6; 89.8% | 61; 1.27; 14.4; 89.0% |
+| 825 | 25; 1.18; 14.9; 88.8% | 64; 1.27; 4.3; 85.8% |
+| 826 | 356; 1.19; never; 90.4% | Stopped at 95 s: at least 363; 1.27; never |
+| 827 | 139; 1.19; 14.8; 87.8% | 98; 1.28; 16.3; 86.9% |
+| 828 | 200; 1.19; 30.8; 90.0% | 12; 1.28; 4.0; 88.4% |
+| 829 | 53; 1.18; 1.7; 91.4% | Stopped at 95 s: at least 26; 1.26; 1.7 |
+| 830 | 79; 1.17; 6.5; 89.4% | Stopped early, on a slow machine |
+
+The slowest 1% took over 2 s on seven meshes of ten before, and on seven of nine with wide doors. On the seven that both finished, 602 pages failed against 1,643.
+The slow pages were those of the three busiest sites, and we did not trace where they still waited. The model had promised two bad draws of eighteen. Routing's bytes were not compared.
 
 ## Other ways (M)
 
