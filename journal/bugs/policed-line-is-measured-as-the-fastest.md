@@ -1,13 +1,15 @@
 # policed-line-is-measured-as-the-fastest
 
-State: not shown. Rank 3. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
-A line of 10 Mbit/s whose provider drops what exceeds a short burst can be measured as one of over 100.
+A line of 10 Mbit/s whose provider drops whatever exceeds a short burst was measured as 158, so the router drew traffic that it could not carry.
 
-**Found by.** An independent test of 0.7.0, by a model. **Its script shows this on real routers,** in 3 of 3 runs with a burst of 30 kB, and only the project's own test is missing.
+**Found by.** An independent test of routers on home lines, by a model.
 
-**Cause, from reading.** `hearVolleyReport` judges how much of a volley was lost by the smallest size of packet, but volleys have the largest. So one whose tail was dropped counts.
+**Cause.** A volley counted unless it lost about five sixths of its bytes, since the test for loss went by the smallest packets that a path may have. The packets that pass a policer do so at any rate.
 
-**Why no test shows it.** On the simulated line, a policer with bursts of 15 to 100 kB gave no result at all, which is right. That was tried with three seeds, and two speeds and sizes of packet.
+**Fix.** A volley counts only if three quarters of it arrive. Such a line then has no measure, and the router goes by its defaults.
 
-**What a member can do.** Set `uplink_mbit`.
+**Cost.** A line that loses over a quarter of its packets, or whose modem holds only a few milliseconds of them, has no measure either. A policer that passes over 110 kB at once still looks fast.
+
+**Test.** `tunnel.TestAPolicedLineIsNotMeasuredAsFast` tries bursts of 15 to 100 kB, and failed for four of the five.

@@ -135,7 +135,7 @@ func (p *peer) hearVolleyReport(now time.Duration, body []byte) {
 		largest = smallVolley
 	}
 	switch {
-	case int(bytes) <= v.packets*p.path.least()/2: // most of it was lost
+	case int(bytes) < v.packets*p.path.datagram*3/4: // a policer may have passed its first packets at any rate
 	case v.packets == largestVolley, took >= leastVolleyTime && v.best > 0:
 		v.best = max(v.best, kbit)
 		p.endVolleys()

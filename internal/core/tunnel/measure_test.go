@@ -94,3 +94,25 @@ func TestAVolleysReportMayBeAnything(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicedLineIsNotMeasuredAsFast(t *testing.T) {
+	for _, burst := range []float64{15e3, 30e3, 45e3, 70e3, 100e3} {
+		_, a, _ := surveyor(t, 1, line{mbit: 200, delay: 15 * ms}, 2, 0, func(a *router, _ []*router) {
+			n, credit, at := a.net, burst, a.net.now
+			n.drop = func(d datagram) bool {
+				if d.from != a.address {
+					return false
+				}
+				credit, at = min(burst, credit+(n.now-at).Seconds()*10e6/8), n.now
+				if credit < float64(len(d.data)) {
+					return true
+				}
+				credit -= float64(len(d.data))
+				return false
+			}
+		})
+		if measured(a) > 30_000 {
+			t.Errorf("a line of 10 Mbit/s that passes bursts of %g bytes was measured as %d kbit/s", burst, measured(a))
+		}
+	}
+}
