@@ -32,10 +32,10 @@ func (t *truth) findBusy(run Run, m *friendmap.Map, e *analysis.Evidence) {
 			guards[holders[0]] = f.Block
 		}
 	}
-	t.legKbit = make([]int, m.Routers())
+	t.legKbit, t.feltLine = make([]int, m.Routers()), make([]int, m.Routers())
 	for _, holder := range slices.Sorted(maps.Keys(guards)) {
 		if next := e.NextHops(run.Guards[guards[holder]]); next != nil {
-			t.legKbit[holder] = m.Narrowest(holder, next)
+			t.legKbit[holder], t.feltLine[holder] = m.Narrowest(holder, next), e.FeltLine(holder, next)
 		}
 	}
 	t.busy = make([]bool, m.Routers())
@@ -44,10 +44,10 @@ func (t *truth) findBusy(run Run, m *friendmap.Map, e *analysis.Evidence) {
 	}
 }
 
-// widths returns, for each block, the rate of its first holder's leg in kbit/s, or 0 if findBusy found none.
-func (t *truth) widths() (kbit []int) {
+// ofFirstHolders returns, for each block, its first holder's entry in a list by router.
+func (t *truth) ofFirstHolders(byRouter []int) (byBlock []int) {
 	for _, holders := range t.holders {
-		kbit = append(kbit, t.legKbit[holders[0]])
+		byBlock = append(byBlock, byRouter[holders[0]])
 	}
-	return kbit
+	return byBlock
 }

@@ -123,9 +123,11 @@ func (s *Scorer) Add(run Run) {
 	named["traffic-guards"] = traffic.Guards()
 	named["traffic-and-uptime"] = traffic.WithUptime()
 	named["traffic-uptime"] = e.Uptime(nil)
-	// Two analyses are told more than the logs. They are bounds for observers who see every outage, or measure each leg's width without error.
+	// Three analyses are told more than the logs. They are bounds for observers who see every outage, measure each leg's width
+	// without error, or also notice every friend's line that their visits fill.
 	named["traffic-uptime-if-public"] = e.Uptime(outages(w))
-	named["traffic-width"] = traffic.WithWidth(t.widths())
+	named["traffic-width"] = traffic.WithWidth(t.ofFirstHolders(t.legKbit))
+	named["traffic-full-line"] = traffic.WithFullLine(t.ofFirstHolders(t.legKbit), t.ofFirstHolders(t.feltLine))
 
 	for name, guesses := range named {
 		if s.naming[name] == nil {

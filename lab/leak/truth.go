@@ -20,6 +20,7 @@ type truth struct {
 	isFriend  []bool      // of an observer
 	busy      []bool      // by router
 	legKbit   []int       // by router, the narrowest line on the way to its guard, or 0
+	feltLine  []int       // likewise, see analysis.Evidence.FeltLine
 	// How many routers a blind guess picks from.
 	friends, strangers int
 }

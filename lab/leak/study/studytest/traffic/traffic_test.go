@@ -94,4 +94,5 @@ func TestTheWidthOfALegNamesMoreOwners(t *testing.T) {
 		s.Options.Hiding.DoorShare, s.Options.Hiding.MinDoors = 0.1, 1
 	})
 	studytest.NamesAtLeast(t, r, 1.05*r.Naming["traffic-padded"].All.Value, "traffic-width")
+	studytest.NamesAtLeast(t, r, 1.1*r.Naming["traffic-width"].All.Value, "traffic-full-line")
 }
