@@ -126,3 +126,29 @@ func TestShortTransfersOnASlowLineStartNoTrial(t *testing.T) {
 		n.run(5 * time.Second)
 	}
 }
+
+// The line, and not either tunnel's own rate, is what such a shaper slows down.
+func TestUDPThatIsShapedForAllTunnelsGivesWayToTCP(t *testing.T) {
+	long.Test(t)
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed)
+		hub := n.addRouter(homeLine, 10).onMachine()
+		for id := range PeerID(2) {
+			r := n.addRouter(homeLine, 10).onMachine()
+			hub.dial(id, r)
+			r.await(0, hub)
+			hub.friends[id].backlog = 1 << 30
+		}
+		var shaper rate.Pacer
+		n.drop = func(d datagram) bool {
+			if d.carrier.Stream() || d.from.Addr() != hub.address.Addr() {
+				return false
+			}
+			shaper.Charge(n.now, len(d.data), 1e6/8)
+			d.at = shaper.BusyUntil() + homeLine.delay
+			n.inject(d)
+			return true
+		}
+		n.expect("20 MiB have arrived", time.Minute, func() bool { return n.routers[1].friends[0].received+n.routers[2].friends[0].received > 20<<20 })
+	})
+}

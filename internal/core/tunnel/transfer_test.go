@@ -107,7 +107,6 @@ func TestQueueStaysShortForMinutesBothWays(t *testing.T) {
 	}
 }
 
-// In about one draw of 25, one tunnel takes the others' queue for the path's delay, and crowds them out. So one of 18 may fail.
 func TestTunnelsShareOneUplink(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
@@ -136,11 +135,11 @@ func TestTunnelsShareOneUplink(t *testing.T) {
 		}
 		median := quantile(hub.line.waits, 0.5)
 		t.Logf("shares %.2f; queue: median %v", shares, median.Round(ms))
-		if total < 0.9 || slices.Min(shares) < 0.25/friends || median > 40*ms {
+		if total < 0.9 || slices.Min(shares) < 0.5/friends || median > 40*ms {
 			failed++
 		}
 	}
-	if failed > 1 {
+	if failed > 0 {
 		t.Errorf("%d draws failed", failed)
 	}
 }

@@ -219,15 +219,14 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 	if c.rounds.observe(now, s, c.acked, c.rate, overflowLoss+2*c.ownLoss); held {
 		c.rate = max(c.rate, min(c.rounds.limit, c.resting)) // the setting has met nothing against it
 	}
-	c.acked = tally{}
+	s.news, s.ownLoss, c.acked = c.acked, c.ownLoss, tally{}
 	gap := s.Sent - c.lastSampled
 	outage := c.news.lostPackets > 0 && gap > outageGap && s.queue < highQueue && c.holdups.excuses(now, gap)
 	if outage || c.lastSampled < c.holdups.heardAt || c.unread.late(c.lastSampled) {
-		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
+		c.news, s.news = c.news.arrived(), s.news.arrived()
 	}
-	s.news, s.ownLoss = c.news, c.ownLoss
 	if s.Shared > lowQueue && s.queue < highQueue { // the uplink has overflowed, which is for the Line to mend
-		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
+		c.news = c.news.arrived()
 	}
 	if s.queue > highQueue {
 		c.queuedAt = now

@@ -69,6 +69,11 @@ func (t *tally) join(other tally) {
 	*t = tally{t.packets + other.packets, t.bytes + other.bytes, t.lostPackets + other.lostPackets, t.lostBytes + other.lostBytes}
 }
 
+// arrived leaves out the lost packets.
+func (t *tally) arrived() tally {
+	return tally{packets: t.packets - t.lostPackets, bytes: t.bytes - t.lostBytes}
+}
+
 // lostMoreThan reports whether the losses exceed a share of the packets by a margin.
 func (t *tally) lostMoreThan(share float64, margin int) bool {
 	return float64(t.lostPackets-margin) > share*float64(t.packets)

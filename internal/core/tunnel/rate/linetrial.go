@@ -17,7 +17,8 @@ type lineTrial struct {
 	heldUp         bool    // the line stood still, so its delay says nothing of its rate
 
 	first, last, quickest mark
-	offered, carried      float64 // bytes a second that went into the modem, and that came out of it
+	took                  time.Duration // from the last verdict to its own
+	offered, carried      float64       // bytes a second that went into the modem, and that came out of it
 }
 
 func (t *lineTrial) several() bool { return several(t.tunnels) }
@@ -31,12 +32,6 @@ func (t *lineTrial) overflowed(queued bool) bool {
 }
 
 func (t *lineTrial) arrivedShare() float64 { return 1 - float64(t.lostBytes)/float64(max(t.bytes, 1)) }
-
-// sighting is the queue that a tunnel's packet met.
-type sighting struct {
-	tunnel      uint32
-	sent, queue time.Duration
-}
 
 // mark says when the modem had sent so many bytes.
 type mark struct {
@@ -59,26 +54,11 @@ type lineTrials struct {
 	from    time.Duration
 	total   uint32 // of the line, at from
 	present lineTrial
-	latest  [2]sighting // of two tunnels, newest first
-	marks   [4]mark     // the quickest of the last trials, newest first
-}
-
-// othersQueue returns what another tunnel's packet met at about the same time, or 0.
-func (ts *lineTrials) othersQueue(tunnel uint32, sent time.Duration) time.Duration {
-	for _, s := range ts.latest {
-		if s.tunnel != tunnel && sent-s.sent < 4*lineTrialTime {
-			return s.queue
-		}
-	}
-	return 0
+	marks   [4]mark // the quickest of the last trials, newest first
 }
 
 // add returns the trial that a sample ends, if it does.
 func (ts *lineTrials) add(now time.Duration, total, tunnel uint32, s Sample, pressed bool) (_ lineTrial, ended bool) {
-	if ts.latest[0].tunnel != tunnel {
-		ts.latest[1] = ts.latest[0]
-	}
-	ts.latest[0] = sighting{tunnel, s.Sent, s.waited}
 	if s.Sent < ts.from {
 		return lineTrial{}, false
 	}
@@ -108,7 +88,8 @@ func (ts *lineTrials) add(now time.Duration, total, tunnel uint32, s Sample, pre
 			break
 		}
 	}
-	t.offered = float64(total-ts.total) / (now - ts.from).Seconds()
+	t.took = now - ts.from
+	t.offered = float64(total-ts.total) / t.took.Seconds()
 	if within := t.last.rateSince(t.first); t.carried < 0.9*within {
 		t.carried = within
 	}
