@@ -1,5 +1,7 @@
 # Pages that wait for another friend's downloads
 
+[One pacer for all tunnels](one-pacer.md) has replaced this design.
+
 **Problem.** With shared uplinks, [9,000 real routers](where-the-time-goes.md) failed 3% of their pages, where ideal links had failed 0.16%. A link sends [the shortest transfer first](shortest-first.md), but only among its own flows.
 One full router of 25 Mbit/s sent its nearest friend 10 Mbit/s, and pages waited 0.2 s there. Another friend got 1.8 Mbit/s, and its pages waited 15 s.
 

@@ -24,7 +24,8 @@ A third run of the last row stopped after 42 s, when the audit found a router's 
 
 **Tried and failed.** The rule for routers with one friend was not kept: a mesh that grows by invitations has many, and fewer doors make each likelier to be a guard. The tunnel's own first probe gave no rate on real routers, since one answer often covers both its packets.
 
-[Tolls](../tolls.md) do not end it, since they never make a reader draw another entry.
+[Tolls](../tolls.md) do not end it, since they never make a reader draw another entry. Nor does [the one pacer](../one-pacer.md): the test's reader asks for 6 Mbit/s through a line of 2, which no order can carry.
+That pacer does learn the narrow rate under load, and could tell the gauges. We did not build that: it would break a leg at a moment that a visitor chooses, and the household's own upload looks the same.
 
 A holder sees only its own leg, and a page fits a flow's first credit. So pages that wait at any narrow router beyond the guard are not [refused in time](../full-legs.md), as those before a full leg are.
 
