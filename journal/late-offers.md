@@ -60,8 +60,20 @@ These trials have the stalls, five doors of which one flaps, and the first 80 s.
 | 0.7 s, or at once after a relapse | 300 ms | 4 s | 164 |
 | **0.5 s, and only if over 12 longer** | **300 ms** | **4 s** | **168** |
 
-Without an end, a live route would wait at each of its hops, which would be 15 s round a ring of 100 routers. We took a cautious row, since each earlier start or later end falls on live routes too.
+Without an end, a live route would wait at each of its hops, and an outage on a ring of 100 routers lasted 24 s. We took a cautious row, since each earlier start or later end falls on live routes too.
 With punctual routers and nine doors, the split's first 20 s fell from 50 to 29 million, where the least is 21. Routes that did not work although a path was there rose from 2.27 to 2.29% during the flapping, and to 2.35% without the bound of 12.
+
+`route.BenchmarkSplit` then played the whole workload with 20 other doors, of which one flaps. Each figure is one run, in millions of updates.
+
+| | Flapping | The split | The heal | All | Times the least | Routes that did not work |
+| --- | --- | --- | --- | --- | --- | --- |
+| The least | 22 | 38 | 30 | 91 | | |
+| Punctual routers: before | 71 | 78 | 67 | 217 | 2.4 | 0.78% |
+| After | 66 | 54 | 67 | 187 | 2.1 | 0.78% |
+| With `-stalls 700ms -lateness 20ms`: before | 89 | 138 | 77 | 303 | 3.3 | 0.93% |
+| After | 76 | 70 | 78 | 224 | 2.5 | 0.93% |
+
+So the split itself is within twice the least, and the whole workload is not.
 
 **What is left** above the least: retractions by routers that have a longer route but no feasible friend, answers to retractions, and better metrics behind a returning route.
 
