@@ -13,6 +13,9 @@ type demerits uint8
 
 func (d demerits) unsteady() bool { return d >= unsteadyAt }
 
+// flapping reports whether a link has had more than one outage. A single one can make it unsteady, by a stall that ends in a loss.
+func (d demerits) flapping() bool { return d > 2*outageDemerit }
+
 func (t *Table) blame(now time.Duration, d *demerits, amount demerits) {
 	*d = min(*d+amount, maxDemerits)
 	t.scheduleSweep(now)
