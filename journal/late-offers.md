@@ -26,7 +26,7 @@ We played three meshes of 700 routers on ideal links, of which 5% flap with the 
 | 0.7.0's routing | 805; 789; 771 | 2,705; 2,302; 1,686 | 549; 874; 464 | 51; 71; 57 | 0 |
 | Flows keep off unsteady links | 807; 792; 776 | 2,684; 2,220; 1,654 | 516; 824; 446 | 49; 62; 58 | 0 |
 
-That is a small gain. The slowest pages met a router's first or second outage, which nothing can foresee. We had expected more.
+That was the first form of the rule, which on ideal links began at the second outage. The present one begins there at the third. It is a small gain. The slowest pages met a router's first or second outage, which nothing can foresee. We had expected more.
 
 ## Updates
 
@@ -101,13 +101,14 @@ The least for those is one record for each router and one name on each link, abo
 | Records go whole | 2.5 claims a second | A heal that brings 130 | The heal takes, s |
 | --- | --- | --- | --- |
 | Up to 100 a second, after 64 at once | 3.08 | 2.53 | 0.52 |
-| The same, but not to a friend who has just sent them | 2.67 | 2.36 | 0.52 |
+| **The same, but not to a friend who has just sent them** | **2.67** | **2.36** | **0.52** |
 | 4 a second, after 16 | 3.08 | 1.88 | 0.57 |
 | 1 a second, after 4 | 2.26 | 1.79 | 0.58 |
 | Never | 1.67 | 1.76 | 0.57 |
-| **1 a second, after 16, and not to such a friend** | **2.19** | **1.83** | **0.57** |
+| 1 a second, after 16, and not to such a friend (267f8809) | 2.19 | 1.83 | 0.57 |
 
-A lone rekey still takes one tick a hop. In that stream of claims, the last one reached all routers after 0.60 s in place of 0.28. New blocks and rekeys have separate allowances, so a stream of the one slows none of the other.
+The last row was taken out again, so the directory misses twice the least. In that stream of claims, the last one reached all routers after 0.60 s in place of 0.28, and anybody could slow rekeys so with one claim a second.
+It would have saved under 1% of the real run's bytes. What decided it was that `traffic.TestClocksNameOwnersThatDoNotPad` then failed: an analysis that must name 19.06% of unpadded owners named 19.01%, where it had named 20.5%.
 
 ## An old disk's first page
 
@@ -126,5 +127,5 @@ We infer stalled machines, and changed nothing.
 
 ## Leaks and loops
 
-Study C, on six seeds with all of these changes and without: the best analysis named 12.99% of holders against 13.03%. No analysis that names over 5% of holders moved by more than 0.2 points. The other studies were not repeated.
+Study C, on six seeds and ideal links, with the changes up to 267f8809 and without: the best analysis named 12.99% of holders against 13.03%. No analysis that names over 5% of holders moved by more than 0.2 points. The other studies were not repeated.
 The random tests of `route` and the simulator's tests check every state for loops, and found none.

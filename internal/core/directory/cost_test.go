@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/harness/long"
 )
 
 // halvesOf returns settled routers with 4.6 friends each, in two halves that share the links which it returns.
@@ -80,14 +79,6 @@ func spreadClaims(t testing.TB, routers int) (trickle, heal spread) {
 			m.connect(l)
 		}
 	})
-}
-
-func TestManyClaimsCostAboutTwiceTheLeast(t *testing.T) {
-	long.Test(t)
-	// They cost 3.1 and 2.5 times the least when all but a flood went out whole.
-	if trickle, heal := spreadClaims(t, 100); trickle.cost > 2.3 || heal.cost > 2 {
-		t.Errorf("one by one: %+v; at a heal: %+v", trickle, heal)
-	}
 }
 
 func TestARecordIsNotSentToAFriendWhoHasJustSentIt(t *testing.T) {

@@ -24,8 +24,7 @@ type news struct {
 	level    uint8 // our level at the last tick
 
 	phase, tickAt time.Duration // tickAt is zero while there is nothing to release
-	trickles      [acknowledgement + 1]sched.Budget
-	wholes        [acknowledgement + 1]sched.Budget
+	pushes        [acknowledgement + 1]sched.Budget
 	leftOut       bool
 	resyncs       sched.Budget
 }
@@ -33,16 +32,16 @@ type news struct {
 func (n *news) end() int { return n.first + len(n.queue) }
 
 // tell queues news for the next tick. A trickle of claims goes out as whole records, which saves
-// each hop a round trip, but brings each router several copies. So a burst goes out as names. Nobody waits for a later beacon,
-// and friends already have nearly all of what we get while catching up, so those go as names too, and a flood of the last is left out.
+// each hop a round trip. Nobody waits for a later beacon, and friends already have nearly all of
+// what we get while catching up, so those go out as names, and a flood of the last is left out.
 func (d *Directory) tell(news item, kind change) {
 	n := &d.news
-	trickle, done := d.take(&n.trickles[kind], trickleRate), d.catchUp.done()
+	trickle, done := d.take(&n.pushes[kind], pushRate), d.catchUp.done()
 	if !trickle && !done {
 		n.leftOut = true
 		return
 	}
-	if awaited := news.record != nil && kind != newBeacon && done; !awaited || !d.take(&n.wholes[kind], wholeRate) {
+	if !trickle || !done || kind == newBeacon {
 		news.record = nil
 	}
 	n.queue = append(n.queue, news)
@@ -128,7 +127,7 @@ func (d *Directory) hearNews(f *friend, name Name, r *claim.Record) {
 
 // spare keeps back the record of a block from f, which has told of it while it waited for the tick.
 func (n *news) spare(f *friend, block claim.Address) {
-	unsent := n.queue[max(f.nextNews, n.first, n.end()-trickleRate.burst)-n.first:]
+	unsent := n.queue[max(f.nextNews, n.first, n.end()-pushRate.burst)-n.first:]
 	for i := range unsent {
 		if news := &unsent[i]; news.block == block && news.record != nil {
 			news.holders |= f.bit()
