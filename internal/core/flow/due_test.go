@@ -42,6 +42,21 @@ func TestAnOverloadedLinkFinishesShorterDownloadsFirst(t *testing.T) {
 	}
 }
 
+func TestARunOfTransfersDoesNotGoBeforeAShorterDownload(t *testing.T) {
+	c := newChain()
+	run := c.transfer(200_000, 200_000)
+	c.carry(1000, run)
+	run.near.Expect(4 << 20)
+	for range 12 { // it is slow, and so becomes overdue
+		run.size += 10_000
+		c.carry(1000, run)
+	}
+	run.size += 3 << 20
+	if short := c.arrivals(950, 1, run)[0]; short.got != short.size {
+		t.Errorf("it has %d bytes", short.got)
+	}
+}
+
 // toward has one friend as the only way.
 type toward struct {
 	chainRoutes
