@@ -83,11 +83,14 @@ The same model read every change to tests, the audit and the promises in these c
 
 ## After `701559c6`
 
-The same model read each later change that took a line from a test or from `.ci`, up to `4271144f`. It planted no faults. The last three rows are its own changes, so they have no verdict.
+The same model read each later change that took a line from a test or from `.ci`, up to `2afa4f5d`. It planted no faults. The last three rows are its own changes, so they have no verdict.
 
 | Change | Verdict | Why |
 | --- | --- | --- |
-| `node.TestRoutesLeaveAStallingLinkAsSoonAsASteadyOne` | **Weaker** in one part | It asks whether the link's route is usable, and no longer whether it is a next hop. That is right after two stalls, and stricter for leaving the link. Before the second stall nothing called for it |
+| `node.TestRoutesLeaveAStallingLinkAsSoonAsASteadyOne` | Was **weaker**, and is mended | It asked only whether the link's route is usable, and no longer whether it is a next hop. That is right only after two stalls. With the old demand back before those, it showed that one outage counted twice, which was fixed |
+| `tunnel.TestTunnelsShareOneUplink` | Stricter | No draw may fail, where one could, and each tunnel needs twice the share |
+| `traffic.TestTheWidthOfALegNamesMoreOwners` | Stricter | It has one more demand |
+| `directory.TestManyClaimsCostAboutTwiceTheLeast` is gone | Rightly changed | It came and went with a change that was taken out, and no release had either |
 | CI plays each test of whole routers with [a seed](seeds.md) | As strict in one run | Limits and loads are the same, and a failure or a skip comes back from the seed's process. But repeated runs of one commit no longer try other draws, which now takes `.ci/seeded fresh` |
 | `e2e`: a program's output is not read in virtual time | As strict | Its only callers there run `cp`, whose failure still counts |
 | Tests of many links, a full guard, lost slot keys, an ailing entry and steady downloads | Stricter | They were expected to fail, and must now pass with the same loads |
