@@ -55,3 +55,61 @@ Bold figures are the price. Beside an upload that fills a deep modem, the router
 | A tunnel joins a narrowed line whenever it meets a queue | A page's own burst made it join two slow friends |
 | Only the tunnels of the last trial stay paced after a deep cut | The others burst at their own rates, and beside an upload the line fell to 0.5 Mbit/s |
 | Ignore losses after a holdup | Heavy loss looks like a holdup, and 90% of pages took up to 21 s |
+
+## Meshes
+
+Each pair differs only in this change, and each cell is one run on a fresh seed. The first row has the first form that was committed, 1795253b. The next and the two of 250 routers had all but the last small change, to the tolerance of jitter.
+
+    wick-lab generate e.json.gz --demand even --routers 1000 --seed SEED --duration 24s --deadline 20s
+    wick-lab sim e.json.gz --out out --seed SEED --shared-uplinks --unknown-uplinks --off-grade --age foreseen --warmup 25s --observe=false
+
+| Simulated | Pages: median; 99%; 99.9%, ms | Bytes delivered, % | Packets that overflowed | Processor µs a packet |
+| --- | --- | --- | --- | --- |
+| 1,000 routers, seed 601 | 1,042; 1,824; 2,476, and now **900; 1,141; 1,252** | 74.7, and now 80.6 | 34,823, and now 0 | 17.6, and now 17.7 |
+| 602 | 1,057; 1,962; 4,040, and now **887; 1,136; 1,386** | 69.6, and now 73.8 | 36,791, and now 11 | 18.1, and now 18.6 |
+| 603 | 1,030; 1,910; 3,727, and now **907; 1,149; 1,326** | 80.6, and now 82.4 | 35,770, and now 30 | 16.6, and now 17.3 |
+| 250 for 30 s, 611, `--spikes 30` | 932; 1,497; 1,928, and now 883; 1,256; 1,507 | 100 | 10,253, and now 0 | 17.7, and now 19.0 |
+| 250 for 30 s, 612, `--ailing 5 --ailing-at 1s` | 967; 14,065; 17,853, and now 914; 13,811; never | 99.4, and now 100 | 11,776, and now 10,234 | 21.2, and now 21.3 |
+
+One page of 548 failed among the ailing routers, where none had. With spikes, one link was given up by both ends, where none had been. No other page failed.
+
+Twenty real routers played `generate --demand even --routers 20 --load 5 --duration 30s --deadline 10s` with `run --shared-uplinks --unknown-uplinks --settle 5s`, the two builds in turn. Other work kept their four cores over 90% busy. No page failed.
+
+| Seed | Pages: median; 99%, ms | Bytes delivered, % | Packets that overflowed | Routers' µs a packet |
+| --- | --- | --- | --- | --- |
+| 621 | 710; 2,182, and now **513; 832** | 60, and now 77 | 14,637, and now 0 | 58, and now 66 |
+| 622 | 873; 3,405, and now **632; 1,253** | 42, and now 49 | 20,527, and now 0 | 74, and now 66 |
+| 623 | 843; 2,683, and now **665; 1,251** | 47, and now 45 | 9,981, and now 5 | 61, and now 66 |
+
+**Processor time was meant not to rise, and it has risen a little:** by 1 to 4% a packet among 1,000 simulated routers, and by 2% in the mean of the real runs, whose spread is far larger.
+In a profile, choosing whose turn it is takes 0.6%. We suspect that the rest is the wake-ups of shorter bursts, and have not tried longer ones.
+
+Forty real routers met floods, by `wick-lab hostile --real`. The two builds ran side by side on those busy cores, so the figures show only that neither is far worse.
+
+| Of 148 pages: failed; 99%, s | None | Flows | Hellos | Handshakes | Blocks |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0; 1.4 | 0; 1.5 | 1; 9.3 | 0; 3.8 | 31; never |
+| Now | 0; 1.4 | 0; 1.4 | 1; 8.9 | 1; 6.7 | 20; never |
+
+## What a friend can notice
+
+A visitor can fill a site's leg whenever it likes. `tunnel.TestAFriendCannotTellThatTheLineIsFull` has real tunnels, and a router that also relays others' pages. Chance picks one of two spells of 2 s in which its line is filled, and a friend must say which. We ran it with 200 pairs of spells.
+
+| The friend watches | 0.7.0: right, % | Now | With a fixed fifth of the line for each friend, in 100 pairs |
+| --- | --- | --- | --- |
+| Its round trips | 96 | 99 | 86 |
+| Its pages | 100 | 78 | 26 |
+| Its download | 100 | 100 | 29, and 28 if the line is never filled |
+
+If the line is never filled, the first two columns have 45 to 57%. A tie counts as wrong. So **the leak was there in full, and still is.** The pacer shortens the modem's queue, but a few milliseconds are enough.
+Fixed shares leave a leg a fifth of its line, and round trips still told, so we did not keep them. They were one line, which capped each tunnel's rate.
+
+The analysis `traffic-full-line` is told each leg's width, and its first narrowest router if that has an observer for a friend. That router's line can be filled unless it has 100 Mbit/s or more.
+In study F, with one seed and ideal links, observers named 5.7% of owners by timing, 7.1% with the width, and **12.2%** with the full line (11.0 to 13.5). For observers' friends those were 24, 25 and 43%.
+A model of the best possible guess gives 18% among 9,000 routers. Neither depends on the pacer, so [the bug](bugs/friend-notices-a-full-line.md) is open.
+
+## What is left
+
+- We did not measure ranking requests with pages by itself, nor meshes with an uplink for each link.
+- A friend in the same home whose least round trip is over 2 ms is paced as if it used the uplink, until the rate has risen.
+- Nobody has followed a full line through a whole mesh with real tunnels, where other traffic fills lines too.
