@@ -84,7 +84,7 @@ Twenty real routers played `generate --demand even --routers 20 --load 5 --durat
 **Processor time was meant not to rise, and it has risen a little:** by 1 to 4% a packet among 1,000 simulated routers, and by 2% in the mean of the real runs, whose spread is far larger.
 In a profile, choosing whose turn it is takes 0.6%. We suspect that the rest is the wake-ups of shorter bursts, and have not tried longer ones.
 
-Forty real routers met floods, by `wick-lab hostile --real`. The two builds ran side by side on those busy cores, so the figures show only that neither is far worse.
+Forty real routers met floods, by `wick-lab hostile --real`, which gave each link an uplink of its own. The two builds ran side by side on those busy cores, so the figures show only that neither is far worse.
 
 | Of 148 pages: failed; 99%, s | None | Flows | Hellos | Handshakes | Blocks |
 | --- | --- | --- | --- | --- | --- |
