@@ -78,15 +78,20 @@ func TestFailureOnThePath(t *testing.T) {
 		for failure, fail := range failures {
 			t.Run(role+" "+failure, func(t *testing.T) {
 				inVirtualTime(t, func(t testing.TB) {
-					w, owner, _ := newRing(t, 14)
-					s := w.publish(owner)
-					// Where the doors were drawn decides which reader's path has such a router.
-					for _, reader := range w.mesh[1:] {
-						d := w.beginDownload(reader, s)
-						p := w.parts(inMemory(owner).Daemon, s.host)
-						if i := slices.IndexFunc(d.path, func(r *localmesh.Router) bool { return r != owner && plays(p, r) }); i >= 0 {
-							d.recovers(reader, func() { fail(inMemory(d.path[i])) })
-							return
+					w, _, _ := newRing(t, 14)
+					// Where the doors were drawn decides which path has such a router. An answer passes a herald only by chance, and for some owners never.
+					for _, owner := range w.mesh[:4] {
+						s := w.publish(owner)
+						for _, reader := range w.mesh {
+							if reader == owner {
+								continue
+							}
+							d := w.beginDownload(reader, s)
+							p := w.parts(inMemory(owner).Daemon, s.host)
+							if i := slices.IndexFunc(d.path, func(r *localmesh.Router) bool { return r != owner && plays(p, r) }); i >= 0 {
+								d.recovers(reader, func() { fail(inMemory(d.path[i])) })
+								return
+							}
 						}
 					}
 					t.Fatalf("no path has a %s", role)

@@ -33,3 +33,21 @@ The stored seed of a test is a hash of its name. Nobody chooses it, so a change 
 | A process for each bubble | A test with 40 bubbles was played 40 times | A process for each test |
 
 Files that carry the virtual time itself would be truer. That was not tried, since every test would then run under other conditions than with a plain `go test`.
+
+## What the first searches found
+
+The code kept changing meanwhile. A play is one test or subtest with one seed.
+
+| Tests | Plays | Failed |
+| --- | --- | --- |
+| All of `e2e` with fresh seeds, once in full, once without its longest test, and once in part | 1,070 | One by the harness, as above, and [two by a new bug](bugs/copy-is-always-due.md) |
+| The newest of `e2e`, four times | 260 | 0 |
+| All of `holders`, twice | 760 | 0 |
+| All of `daemon`, 20 times | 1,000 | 0 |
+| `TestABinIsSealedInAFolderThatIsNoLongerACopy`, before and after [its fix](bugs/history-begins-late.md) | 200 and 300 | 1 and 0 |
+| `TestAnOldDiskBringsBackNothingThatWasWithdrawn`, before and after [its fix](bugs/first-visit-after-an-old-disk-is-slow.md) | 34 and 120 | 1 and 0 |
+
+The stored seed of `TestFailureOnThePath/herald_falls_silent` failed alike in two checkouts, and none of 40 fresh ones did. The test was wrong: it seeks a download that passes a herald, and none of its 13 readers had one. It now goes on to further owners, and judges as before.
+
+Since sets of pointers have had an order, 14 plays ended alike in four environments each, among them ten that had differed. All tests were not compared again.
+Tests with real processes have no seed, and nor has the README's `go test -short`.
