@@ -83,7 +83,7 @@ The same model read every change to tests, the audit and the promises in these c
 
 ## After `701559c6`
 
-The same model read each later change that took a line from a test or from `.ci`, up to `2afa4f5d`. It planted no faults. The last three rows are its own changes, so they have no verdict.
+The same model read each later change that took a line from a test or from `.ci`, up to `2afa4f5d`. It planted no faults. The three rows before the last are its own changes. Another model, which wrote none of them, read those and the last, and planted no faults either.
 
 | Change | Verdict | Why |
 | --- | --- | --- |
@@ -101,6 +101,7 @@ The same model read each later change that took a line from a test or from `.ci`
 | Routing's property test | Stricter | It has one more invariant |
 | The harnesses of `tunnel` and `route`, a fuzz target's seeds, an owner's wait for its openers, and a toll's stored form | As strict | They follow code that has changed, and demand the same |
 | Promises | No promise was reworded | Exceptions went with their fixes, and three newly found bugs were added |
-| Five tests that were expected to fail: a week in the outbox, a Go program's end, `link remove` in an island, an answer past its lease, and a script's forward to ssh | Not checked by another | They must now pass |
-| `e2e.TestSSH` and `stopped.txtar` | Not checked by another | Their forwards have `--ssh`, and the second also demands a refusal without it |
-| The model's planting for a follower without a lease | Not checked by another | It plants the same fault in a condition that now has a name |
+| Five tests that were expected to fail: a week in the outbox, a Go program's end, `link remove` in an island, an answer past its lease, and a script's forward to ssh | Stricter | They must now pass, after the same faults. `link remove` must fail with status 3 and its reason, where any failure sufficed. The answer must be cut, and must arrive whole if the lease returns |
+| `e2e.TestSSH` and `stopped.txtar` | As strict, and stricter | Their forwards have `--ssh`, which no other program's forward gets. The second also demands a refusal without it |
+| The model's planting for a follower without a lease | As strict | It plants the same fault in the same condition, which now has a name, and must break the same invariant in the same story |
+| `e2e.TestFailureOnThePath` tries up to four owners | As strict | Only the search for a path has changed, and it begins as before. The fault and the limits are the same, and it still fails if no path has such a router |
