@@ -12,4 +12,4 @@ Observers who crowd your site can notice which of their friends' lines that fill
 
 **Tried and failed.** Sending pages first hides much from a friend's pages, and nothing from its download. A fixed share of the uplink for each friend hides the download's rate, but leaves a leg only that share, and round trips still told.
 
-**Test.** `tunnel.TestAFriendCannotTellThatTheLineIsFull` is expected to fail. `traffic.TestTheWidthOfALegNamesMoreOwners` in `lab/leak/study/studytest` shows that the analysis `traffic-full-line` finds the leak.
+**Test.** `tunnel.TestAFriendCannotTellThatTheLineIsFull` is expected to fail. So is the subtest `traffic-full-line` of `study.TestDefaultsLeaveOnlyTheFirstHop`: in that small network the analysis names 47% of owners, where every analysis is allowed 20%. `traffic.TestTheWidthOfALegNamesMoreOwners` in `lab/leak/study/studytest` shows that the analysis `traffic-full-line` finds the leak.

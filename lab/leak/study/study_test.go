@@ -1,9 +1,11 @@
 package study_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
@@ -30,12 +32,24 @@ func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
 	studytest.RoutingTellsNothing(t, pooled.Results())
 	// An observer that is the first hop cannot be hidden from; nothing may add to that.
 	studytest.NamesAtLeast(t, r, 0.1, "traffic-volume", "traffic-padded")
-	for name, n := range r.Naming {
-		if n.All.Low > 0.2 {
-			t.Errorf("%s named %v, more than the observers' share", name, n.All)
+	const fullLine = "traffic-full-line"
+	for name := range r.Naming {
+		if err := namesMoreThanFirstHops(r, name); err != nil && name != fullLine {
+			t.Error(err)
 		}
 	}
 	studytest.Finds(t, r.Linking, "traffic-leg", "traffic-guard", "flows-guard")
+	t.Run(fullLine, func(t *testing.T) {
+		knownbug.Expect(t, "friend-notices-a-full-line", namesMoreThanFirstHops(r, fullLine))
+	})
+}
+
+// namesMoreThanFirstHops returns an error if the analysis names more owners than have an observer as their first hop.
+func namesMoreThanFirstHops(r *leak.Results, analysis string) error {
+	if share := r.Naming[analysis].All; share.Low > 0.2 {
+		return fmt.Errorf("%s named %v, more than the observers' share", analysis, share)
+	}
+	return nil
 }
 
 func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
