@@ -45,6 +45,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Dead routes that never died](dead-routes.md) | Partly gone: its routes to blocks |
 | [Flapping is ranked last, and never suppressed](flapping.md) | Partly gone: its routes to blocks |
 | [Why a split cost twice the updates](the-split.md) | In use |
+| [What flapping and a split cost, and why late offers wait](late-offers.md) | In use |
 | [Holding routes down while the processor is late](late-pace.md) | In use, but not its two other trials |
 | [A directory apart from the routes](directory.md) | In use |
 | [Catching up without being flooded](catch-up.md) | **Gone.** [The directory](directory.md) replaced it |
@@ -132,6 +133,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [The leak studies of 0.5](leaks-0.5.md) | A record of 0.5 |
 | [The leak studies of 0.6](leaks-0.6.md) | A record of 0.6 |
 | [The leak studies of 0.7](leaks-0.7.md) | In use |
+| [Observers who leave their links out of their metrics](undercutting.md) | In use |
 | [A mesh of laptops at night](nights.md) | In use |
 | [What wick cannot know](what-wick-cannot-know.md) | In use |
 
@@ -254,6 +256,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Explaining a slow fetch without tracing it](explanations.md) | In use |
 | [Which test needs each mechanism](mechanism-tests.md) | In use |
 | [Tests that failed now and then](unsteady-tests.md) | In use |
+| [Seeds for tests of whole routers](seeds.md) | In use |
 | [Hostile routers as real processes](hostile-processes.md) | In use |
 | [One launcher, and one clock for the core's tests](harness.md) | In use |
 | [Whole routers in virtual time](virtual-time.md) | In use |
@@ -286,7 +289,11 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [The release at full size](full-size-0.5.md) | A record of 0.5 |
 | [Where the time goes](where-the-time-goes.md) | In use |
 | [Release 0.7.0 at full size](full-size-0.7.md) | In use |
-| [Pages that wait for another friend's downloads](shared-uplinks.md) | In use |
+| [The main job at full size, after 0.7.0](full-size-0.8.md) | In use |
+| [Pages that wait for another friend's downloads](shared-uplinks.md) | **Gone.** [One pacer](one-pacer.md) replaced it |
+| [One pacer for all of a router's tunnels](one-pacer.md) | In use |
+| [Full legs](full-legs.md) | In use |
+| [Legs that go round narrow routers](wide-doors.md) | **Gone.** It named more owners and readers |
 | [Tolls, shared uplinks and depots, measured together](width-together.md) | In use |
 | [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
 | [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | A record of 0.5 |

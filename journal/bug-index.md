@@ -94,6 +94,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-revives-a-cancelled-erasure](bugs/old-disk-revives-a-cancelled-erasure.md) | fixed | lost data | 2 |
 | [rekey-all-leaves-an-erasure](bugs/rekey-all-leaves-an-erasure.md) | fixed | lost data | 2 |
 | [retired-routers-erasure-cannot-be-stopped](bugs/retired-routers-erasure-cannot-be-stopped.md) | fixed | lost data | 2 |
+| [sealed-renamed-file-shares-its-bytes](bugs/sealed-renamed-file-shares-its-bytes.md) | fixed | lost data | 2 |
 | [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | fixed | lost data | 3 |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | fixed | lost data | 3 |
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | fixed | lost data | 3 |
@@ -160,6 +161,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [shrunk-file-stays-in-doubt](bugs/shrunk-file-stays-in-doubt.md) | fixed | wrong answer | 1 |
 | [upgrade-hides-a-gap-in-history](bugs/upgrade-hides-a-gap-in-history.md) | fixed | wrong answer | 1 |
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | fixed | wrong answer | 1 |
+| [cut-ledger-passes-for-whole](bugs/cut-ledger-passes-for-whole.md) | fixed | wrong answer | 2 |
 | [feed-entries-go-astray-2](bugs/feed-entries-go-astray-2.md) | fixed | wrong answer | 2 |
 | [feed-entries-go-astray](bugs/feed-entries-go-astray.md) | fixed | wrong answer | 2 |
 | [feed-titles-are-misread](bugs/feed-titles-are-misread.md) | fixed | wrong answer | 2 |
@@ -178,6 +180,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [mirror-leaves-old-disk-with-deleted-page](bugs/mirror-leaves-old-disk-with-deleted-page.md) | fixed | wrong answer | 3 |
 | [mirroring-a-part-wipes-the-record](bugs/mirroring-a-part-wipes-the-record.md) | fixed | wrong answer | 3 |
 | [nested-item-splits-a-feeds-entry](bugs/nested-item-splits-a-feeds-entry.md) | fixed | wrong answer | 3 |
+| [small-wrong-messages](bugs/small-wrong-messages.md) | fixed | wrong answer | 3 |
 | [feed-fills-the-readers-memory](bugs/feed-fills-the-readers-memory.md) | fixed | crash or hang | 2 |
 | [clock-off-by-seconds-wipes-the-evidence](bugs/clock-off-by-seconds-wipes-the-evidence.md) | fixed | availability | 2 |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | fixed | availability | 2 |
@@ -191,6 +194,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [restores-at-once-fail](bugs/restores-at-once-fail.md) | fixed | availability | 3 |
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | fixed | availability | 3 |
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | fixed | availability | 3 |
+| [fuzzing-takes-a-slow-disk-for-a-hang](bugs/fuzzing-takes-a-slow-disk-for-a-hang.md) | fixed | checks | 3 |
 | [mirror-stops-after-a-recovery](bugs/mirror-stops-after-a-recovery.md) | closed | availability | 3 |
 
 ## Inboxes
@@ -199,7 +203,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | --- | --- | --- | --- |
 | [inbox-form-checks-nothing](bugs/inbox-form-checks-nothing.md) | open | exposure | 2 |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | open | exposure | 3 |
-| [send-after-a-week-makes-a-second-copy](bugs/send-after-a-week-makes-a-second-copy.md) | open | wrong answer | 3 |
 | [hung-disk-stops-an-inbox-on-another](bugs/hung-disk-stops-an-inbox-on-another.md) | open | availability | 3 |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | open | availability | 3 |
 | [second-router-can-drop-deliveries](bugs/second-router-can-drop-deliveries.md) | not shown | lost data | 3 |
@@ -239,6 +242,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [page-splits-joined-paragraphs](bugs/page-splits-joined-paragraphs.md) | fixed | wrong answer | 2 |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | fixed | wrong answer | 3 |
 | [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | fixed | wrong answer | 3 |
+| [send-after-a-week-makes-a-second-copy](bugs/send-after-a-week-makes-a-second-copy.md) | fixed | wrong answer | 3 |
 | [retirement-collects-nothing](bugs/retirement-collects-nothing.md) | fixed | availability | 1 |
 | [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | fixed | availability | 2 |
 | [one-second-router-shuts-the-inbox](bugs/one-second-router-shuts-the-inbox.md) | fixed | availability | 2 |
@@ -254,13 +258,13 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | open | exposure | 2 |
-| [removed-link-goes-on-downloading](bugs/removed-link-goes-on-downloading.md) | open | exposure | 3 |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | open | wrong answer | 1 |
 | [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | open | wrong answer | 2 |
 | [paused-follower-trusts-its-voucher](bugs/paused-follower-trusts-its-voucher.md) | open | wrong answer | 2 |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | open | availability | 2 |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | open | availability | 3 |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | open | availability | 3 |
+| [returning-first-holder-misses-its-readers](bugs/returning-first-holder-misses-its-readers.md) | open | availability | 3 |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | open | availability | 3 |
 | [stale-follower-closed-unexplained](bugs/stale-follower-closed-unexplained.md) | not shown | wrong answer | 3 |
 | [lone-follower-needs-confirm](bugs/lone-follower-needs-confirm.md) | not shown | availability | 2 |
@@ -290,6 +294,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [confirm-takes-another-newcomer](bugs/confirm-takes-another-newcomer.md) | fixed | exposure | 3 |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | fixed | exposure | 3 |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | fixed | exposure | 3 |
+| [removed-link-goes-on-downloading](bugs/removed-link-goes-on-downloading.md) | fixed | exposure | 3 |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | fixed | exposure | 3 |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | fixed | wrong answer | 1 |
 | [deleted-text-returns-when-name-is-reused](bugs/deleted-text-returns-when-name-is-reused.md) | fixed | wrong answer | 1 |
@@ -446,13 +451,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [slow-witnesses-fail-a-rekey](bugs/slow-witnesses-fail-a-rekey.md) | open | availability | 3 |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | limit | exposure | 2 |
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | limit | wrong answer | 3 |
-| [old-disk-boxes-for-a-lost-phrase](bugs/old-disk-boxes-for-a-lost-phrase.md) | not shown | lost data | 3 |
 | [full-btrfs-may-block-revoking](bugs/full-btrfs-may-block-revoking.md) | not shown | exposure | 2 |
 | [keys-stay-on-the-router](bugs/keys-stay-on-the-router.md) | not shown | exposure | 2 |
 | [phrase-stays-in-the-terminal](bugs/phrase-stays-in-the-terminal.md) | not shown | exposure | 2 |
 | [earlier-sealed-versions-need-the-key](bugs/earlier-sealed-versions-need-the-key.md) | not shown | exposure | 3 |
 | [seizure-promise-narrowed](bugs/seizure-promise-narrowed.md) | not shown | exposure | 3 |
-| [backup-has-an-unposted-claim](bugs/backup-has-an-unposted-claim.md) | not shown | wrong answer | 2 |
 | [memory-snapshot-passes-unnoticed](bugs/memory-snapshot-passes-unnoticed.md) | not shown | wrong answer | 2 |
 | [old-disk-remainders](bugs/old-disk-remainders.md) | not shown | wrong answer | 2 |
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | not shown | availability | 2 |
@@ -486,6 +489,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [renewed-old-disk-cannot-unlock-links](bugs/renewed-old-disk-cannot-unlock-links.md) | fixed | lost data | 2 |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | fixed | lost data | 2 |
 | [second-upgrade-drops-additions](bugs/second-upgrade-drops-additions.md) | fixed | lost data | 2 |
+| [old-disk-boxes-for-a-lost-phrase](bugs/old-disk-boxes-for-a-lost-phrase.md) | fixed | lost data | 3 |
 | [old-disk-ends-boxing-of-secret-links](bugs/old-disk-ends-boxing-of-secret-links.md) | fixed | lost data | 3 |
 | [old-disk-erases-a-secret-link-that-it-has](bugs/old-disk-erases-a-secret-link-that-it-has.md) | fixed | lost data | 3 |
 | [old-disk-loses-a-friend-who-was-added-again](bugs/old-disk-loses-a-friend-who-was-added-again.md) | fixed | lost data | 3 |
@@ -551,6 +555,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [revocation-before-catch-up-hits-a-dead-link](bugs/revocation-before-catch-up-hits-a-dead-link.md) | fixed | wrong answer | 1 |
 | [unseen-unlisting-beats-rekey](bugs/unseen-unlisting-beats-rekey.md) | fixed | wrong answer | 1 |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | fixed | wrong answer | 2 |
+| [backup-has-an-unposted-claim](bugs/backup-has-an-unposted-claim.md) | fixed | wrong answer | 2 |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | fixed | wrong answer | 2 |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | fixed | wrong answer | 2 |
 | [old-disk-prints-a-phrase-that-owns-nothing](bugs/old-disk-prints-a-phrase-that-owns-nothing.md) | fixed | wrong answer | 2 |
@@ -598,7 +603,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [fast-clock-doubts-an-undo](bugs/fast-clock-doubts-an-undo.md) | open | availability | 3 |
 | [lone-page-of-a-round-size-is-doubted](bugs/lone-page-of-a-round-size-is-doubted.md) | open | availability | 3 |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | limit | wrong answer | 2 |
-| [sealed-renamed-file-shares-its-bytes](bugs/sealed-renamed-file-shares-its-bytes.md) | not shown | lost data | 2 |
 | [vanished-files-pass-for-deletions](bugs/vanished-files-pass-for-deletions.md) | not shown | wrong answer | 2 |
 | [damaged-file-stops-the-router](bugs/damaged-file-stops-the-router.md) | not shown | crash or hang | 3 |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | fixed | lost data | 1 |
@@ -670,6 +674,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [edit-that-keeps-its-time-is-never-copied](bugs/edit-that-keeps-its-time-is-never-copied.md) | fixed | wrong answer | 2 |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | fixed | wrong answer | 2 |
 | [long-feed-hides-new-files](bugs/long-feed-hides-new-files.md) | fixed | wrong answer | 2 |
+| [long-path-is-left-out-unsaid](bugs/long-path-is-left-out-unsaid.md) | fixed | wrong answer | 2 |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | fixed | wrong answer | 2 |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | fixed | wrong answer | 2 |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | fixed | wrong answer | 2 |
@@ -724,7 +729,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [new-address-stalls-chromium](bugs/new-address-stalls-chromium.md) | open | availability | 3 |
 | [sandboxed-page-loses-its-parts](bugs/sandboxed-page-loses-its-parts.md) | open | availability | 3 |
 | [second-port-leaves-forms-unnamed](bugs/second-port-leaves-forms-unnamed.md) | open | availability | 3 |
-| [button-races](bugs/button-races.md) | not shown | wrong answer | 3 |
 | [busy-cookie-stops-saving-bookmarks](bugs/busy-cookie-stops-saving-bookmarks.md) | fixed | lost data | 2 |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | fixed | lost data | 3 |
 | [away-page-lends-a-login](bugs/away-page-lends-a-login.md) | fixed | exposure | 1 |
@@ -898,7 +902,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | open | exposure | 2 |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | open | exposure | 2 |
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | open | exposure | 2 |
-| [second-routers-link-remove-waits-for-nobody](bugs/second-routers-link-remove-waits-for-nobody.md) | open | exposure | 2 |
 | [first-answer-shows-a-slow-processor](bugs/first-answer-shows-a-slow-processor.md) | open | exposure | 3 |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | open | exposure | 3 |
 | [friend-can-test-a-clocks-error](bugs/friend-can-test-a-clocks-error.md) | open | exposure | 3 |
@@ -914,7 +917,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [trips-show-which-routers-keep-keys](bugs/trips-show-which-routers-keep-keys.md) | open | exposure | 3 |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | open | exposure | 3 |
 | [get-arrives-twice](bugs/get-arrives-twice.md) | open | wrong answer | 3 |
-| [go-reads-eof-when-the-router-stops](bugs/go-reads-eof-when-the-router-stops.md) | open | wrong answer | 3 |
 | [unnoticed-pause-stretches-a-lease](bugs/unnoticed-pause-stretches-a-lease.md) | open | wrong answer | 3 |
 | [wrong-pass-hangs](bugs/wrong-pass-hangs.md) | open | crash or hang | 3 |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | open | availability | 2 |
@@ -940,7 +942,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [split-fails-hundreds-of-pages](bugs/split-fails-hundreds-of-pages.md) | not shown | availability | 1 |
 | [split-fails-pages](bugs/split-fails-pages.md) | not shown | availability | 2 |
 | [hot-split-2-is-slow](bugs/hot-split-2-is-slow.md) | not shown | availability | 3 |
-| [one-tunnel-crowds-out-others](bugs/one-tunnel-crowds-out-others.md) | not shown | availability | 3 |
 | [owner-of-3000-sites-exceeds-its-budget](bugs/owner-of-3000-sites-exceeds-its-budget.md) | not shown | availability | 3 |
 | [connect-succeeds-after-an-early-reset](bugs/connect-succeeds-after-an-early-reset.md) | fixed | lost data | 1 |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | fixed | lost data | 2 |
@@ -961,6 +962,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [part-of-a-link-reads-pages](bugs/part-of-a-link-reads-pages.md) | fixed | exposure | 2 |
 | [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | fixed | exposure | 2 |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | fixed | exposure | 2 |
+| [second-routers-link-remove-waits-for-nobody](bugs/second-routers-link-remove-waits-for-nobody.md) | fixed | exposure | 2 |
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | fixed | exposure | 2 |
 | [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | fixed | exposure | 2 |
 | [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md) | fixed | exposure | 2 |
@@ -988,6 +990,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | fixed | wrong answer | 2 |
 | [arbiter-on-an-old-disk-votes](bugs/arbiter-on-an-old-disk-votes.md) | fixed | wrong answer | 3 |
 | [empty-neighbours-end-catching-up](bugs/empty-neighbours-end-catching-up.md) | fixed | wrong answer | 3 |
+| [go-reads-eof-when-the-router-stops](bugs/go-reads-eof-when-the-router-stops.md) | fixed | wrong answer | 3 |
 | [late-takeover-repeats-a-stray-request](bugs/late-takeover-repeats-a-stray-request.md) | fixed | wrong answer | 3 |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | fixed | wrong answer | 3 |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | fixed | wrong answer | 3 |
@@ -1017,10 +1020,13 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | fixed | availability | 2 |
 | [capped-owner-keeps-smaller-part](bugs/capped-owner-keeps-smaller-part.md) | fixed | availability | 2 |
 | [closed-port-passes-for-unreachable](bugs/closed-port-passes-for-unreachable.md) | fixed | availability | 2 |
+| [copy-is-always-due](bugs/copy-is-always-due.md) | fixed | availability | 2 |
 | [download-waits-behind-copy](bugs/download-waits-behind-copy.md) | fixed | availability | 2 |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | fixed | availability | 2 |
 | [first-visit-after-an-old-disk-is-slow](bugs/first-visit-after-an-old-disk-is-slow.md) | fixed | availability | 2 |
+| [flapping-router-keeps-its-traffic](bugs/flapping-router-keeps-its-traffic.md) | fixed | availability | 2 |
 | [followers-delay-resuming](bugs/followers-delay-resuming.md) | fixed | availability | 2 |
+| [full-relay-has-pages-sent-again](bugs/full-relay-has-pages-sent-again.md) | fixed | availability | 2 |
 | [interrupted-closing-shuts-second-router](bugs/interrupted-closing-shuts-second-router.md) | fixed | availability | 2 |
 | [key-lists-fill-a-big-owners-leg](bugs/key-lists-fill-a-big-owners-leg.md) | fixed | availability | 2 |
 | [late-after-long-outage](bugs/late-after-long-outage.md) | fixed | availability | 2 |
@@ -1055,6 +1061,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [busy-reader-crawls-without-heralds](bugs/busy-reader-crawls-without-heralds.md) | fixed | availability | 3 |
 | [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | fixed | availability | 3 |
 | [closed-port-takes-four-round-trips](bugs/closed-port-takes-four-round-trips.md) | fixed | availability | 3 |
+| [dead-routes-outrun-their-retractions](bugs/dead-routes-outrun-their-retractions.md) | fixed | availability | 3 |
 | [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | fixed | availability | 3 |
 | [door-stays-shut-after-a-later-release](bugs/door-stays-shut-after-a-later-release.md) | fixed | availability | 3 |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | fixed | availability | 3 |
@@ -1085,11 +1092,13 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | fixed | availability | 3 |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | fixed | availability | 3 |
 | [tests-step-round-known-faults](bugs/tests-step-round-known-faults.md) | fixed | checks | 2 |
+| [hello-fuzzer-knows-no-slot-cover](bugs/hello-fuzzer-knows-no-slot-cover.md) | fixed | checks | 3 |
 
 ## Tunnels and home networks
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [friend-notices-a-full-line](bugs/friend-notices-a-full-line.md) | open | exposure | 2 |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | open | exposure | 3 |
 | [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | open | exposure | 3 |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | open | crash or hang | 2 |
@@ -1099,7 +1108,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [one-friend-holds-190-sites](bugs/one-friend-holds-190-sites.md) | not shown | lost data | 2 |
 | [shaped-line-is-never-left](bugs/shaped-line-is-never-left.md) | not shown | availability | 2 |
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | not shown | availability | 3 |
-| [policed-line-is-measured-as-the-fastest](bugs/policed-line-is-measured-as-the-fastest.md) | not shown | availability | 3 |
 | [new-friend-keeps-the-only-copy](bugs/new-friend-keeps-the-only-copy.md) | fixed | lost data | 2 |
 | [overflowing-line-counts-as-lossy](bugs/overflowing-line-counts-as-lossy.md) | fixed | exposure | 2 |
 | [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | fixed | exposure | 2 |
@@ -1115,9 +1123,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [crowd-buries-written-answers](bugs/crowd-buries-written-answers.md) | fixed | availability | 2 |
 | [fast-start-fills-a-slow-line](bugs/fast-start-fills-a-slow-line.md) | fixed | availability | 2 |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | fixed | availability | 2 |
+| [policed-line-is-measured-as-the-fastest](bugs/policed-line-is-measured-as-the-fastest.md) | fixed | availability | 2 |
 | [starved-returns-by-tcp-are-late](bugs/starved-returns-by-tcp-are-late.md) | fixed | availability | 2 |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | fixed | availability | 3 |
 | [last-entry-is-kept-while-it-ails](bugs/last-entry-is-kept-while-it-ails.md) | fixed | availability | 3 |
+| [one-tunnel-crowds-out-others](bugs/one-tunnel-crowds-out-others.md) | fixed | availability | 3 |
 | [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | fixed | availability | 3 |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | fixed | availability | 3 |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | fixed | availability | 3 |
@@ -1126,7 +1136,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [ssh-forward-names-the-reader](bugs/ssh-forward-names-the-reader.md) | open | exposure | 1 |
 | [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | open | wrong answer | 3 |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | open | availability | 2 |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | limit | exposure | 2 |
@@ -1163,6 +1172,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [revoked-reader-served-while-catching-up](bugs/revoked-reader-served-while-catching-up.md) | fixed | exposure | 1 |
 | [seizure-skips-reclaimed-block](bugs/seizure-skips-reclaimed-block.md) | fixed | exposure | 1 |
 | [set-proxy-publishes-the-proxy](bugs/set-proxy-publishes-the-proxy.md) | fixed | exposure | 1 |
+| [ssh-forward-names-the-reader](bugs/ssh-forward-names-the-reader.md) | fixed | exposure | 1 |
 | [stalled-disk-keeps-revoked-reader](bugs/stalled-disk-keeps-revoked-reader.md) | fixed | exposure | 1 |
 | [superseded-router-confirms-revocation](bugs/superseded-router-confirms-revocation.md) | fixed | exposure | 1 |
 | [unlisting-on-old-disk-readmits-retired-holder](bugs/unlisting-on-old-disk-readmits-retired-holder.md) | fixed | exposure | 1 |
@@ -1215,6 +1225,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | fixed | wrong answer | 2 |
 | [two-readers-share-one-link](bugs/two-readers-share-one-link.md) | fixed | wrong answer | 2 |
 | [back-shows-revoked-link](bugs/back-shows-revoked-link.md) | fixed | wrong answer | 3 |
+| [button-races](bugs/button-races.md) | fixed | wrong answer | 3 |
 | [confirm-misstates-what-it-erases](bugs/confirm-misstates-what-it-erases.md) | fixed | wrong answer | 3 |
 | [doctor-advises-mirror-of-wrong-port](bugs/doctor-advises-mirror-of-wrong-port.md) | fixed | wrong answer | 3 |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | fixed | wrong answer | 3 |
@@ -1275,10 +1286,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | open | availability | 3 |
 | [insist-local-is-the-only-way](bugs/insist-local-is-the-only-way.md) | not shown | exposure | 2 |
 | [tolls-may-name-more](bugs/tolls-may-name-more.md) | not shown | exposure | 3 |
-| [cut-ledger-passes-for-whole](bugs/cut-ledger-passes-for-whole.md) | not shown | wrong answer | 2 |
-| [long-path-is-left-out-unsaid](bugs/long-path-is-left-out-unsaid.md) | not shown | wrong answer | 2 |
 | [older-remainders](bugs/older-remainders.md) | not shown | wrong answer | 2 |
-| [small-wrong-messages](bugs/small-wrong-messages.md) | not shown | wrong answer | 3 |
 | [ailments-together](bugs/ailments-together.md) | not shown | availability | 2 |
 | [collapse-when-starved](bugs/collapse-when-starved.md) | not shown | availability | 2 |
 | [first-hop-restart-is-late](bugs/first-hop-restart-is-late.md) | not shown | availability | 2 |

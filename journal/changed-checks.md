@@ -105,3 +105,13 @@ The same model read each later change that took a line from a test or from `.ci`
 | `e2e.TestSSH` and `stopped.txtar` | As strict, and stricter | Their forwards have `--ssh`, which no other program's forward gets. The second also demands a refusal without it |
 | The model's planting for a follower without a lease | As strict | It plants the same fault in the same condition, which now has a name, and must break the same invariant in the same story |
 | `e2e.TestFailureOnThePath` tries up to four owners | As strict | Only the search for a path has changed, and it begins as before. The fault and the limits are the same, and it still fails if no path has such a router |
+
+## After `2afa4f5d`
+
+A model that wrote none of these changes read them and the code that they check, up to `0ba1c9df`. It ran nothing.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `session.FuzzHello` knows a slot's cover (`485247db`) | Rightly changed for that cover, and otherwise stricter | Under a slot's cover the hello itself says whether a pass is withheld, so the old demand was wrong there. Every other cover, also an unknown one, must still count as withheld. A hello without a cover must now keep its own word, and no content may be read from under a cover |
+| CI's fuzz targets keep their files in memory (`16377080`) | As strict | The targets, their counts and the limit of 10 s are the same, and no target depends on a sync. Only the stored inputs still meet a disk, in the ordinary tests |
+| `study.TestDefaultsLeaveOnlyTheFirstHop` expects `traffic-full-line` to fail (`0ba1c9df`) | Rightly changed | Every analysis that the test had at `701559c6` is held to the same 20%, with the same seeds. The new one is told more than the logs, and shows [an open bug](bugs/friend-notices-a-full-line.md) that the promises name. Its subtest fails once that no longer shows, but would not notice if the leak grew |

@@ -45,6 +45,9 @@ These meshes have churn and `--apart 300`, and the load lasts 110 s. All fetches
 
 A transfer of over 20 MiB has no known end, and so is never due. Ranking it last among links would have cut its share of an uplink from a half to a thirty-second. So links with downloads take turns, as before, while a router carries such a transfer.
 
+**We overlooked copies.** The lab's downloads each have a flow of their own, but a second router's copy is one flow of many pieces, and so [was always due](bugs/copy-is-always-due.md). A test of whole routers showed it.
+A flow whose announced size has grown now keeps its link in the order of sizes. It does so for life, even after a rest, so a connection that is used again for a larger file does too. We have not measured how often that switches the new order off.
+
 ## Did 0.7.0 fail more downloads than 0.6.0?
 
 No. In one series of runs, 0.7.0 had failed about 50 downloads of 1 MiB each time, and 0.6.0 only once in three. So both played `wick-lab bench --routers 600 --settle 25s --seed SEED` in turn, on 32 cores that ran nothing else.

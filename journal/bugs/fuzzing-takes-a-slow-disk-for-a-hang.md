@@ -10,4 +10,6 @@ On a crowded machine, CI's fuzzing of a mirror ended with "fuzzing process hung 
 
 **Fix.** The step keeps all targets' temporary files in memory, where a sync waits for nothing. No target cuts the power, so none needs a disk. The limit of 10 seconds stays, and the ordinary tests still play the seeds on a disk.
 
+**Cost.** New inputs meet only a file system in memory, so the step would miss a fault that only a disk's file system shows. The step needs `/dev/shm`.
+
 **Test.** `mirror.FuzzReplies`, in `.ci/run fuzz`.

@@ -10,4 +10,6 @@ CI's fuzzing failed now and then on a hello that was read rightly.
 
 **Fix.** The target demands the exact value for each cover, and also that nothing is read from under one. The product is unchanged.
 
+**Cost.** None for members. The target now states the same rule as the code, so it cannot show that this rule is wrong.
+
 **Test.** `session.FuzzHello`, whose seeds now have the failing input, a slot's cover and an unknown one.
