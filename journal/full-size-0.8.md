@@ -25,15 +25,15 @@ These are all the runs that we made. Each had the best 88 of the same 104 shared
 | --- | --- | --- | --- | --- | --- | --- |
 | The target | | 0 | 1.35; 1.9 | | 90% | 18% of 5 MiB |
 | [0.7.0](reports/final-steady-shared.txt) | 8% | 0 | 1.35; 2.47; 4.2 | 1.30; 2.17 | 88% | 5.6; 23% |
-| [Run 1](reports/0.8-steady-1.txt), 50f55d1c | 7% | 0 | 1.22; **3.50**; 12.1 | 1.16; 1.71 | 93% | 3.7; 15% |
-| [Run 2](reports/0.8-steady-2.txt), ea9c9a74 | 3% | **24** | 1.17; **2.70**; 30.8 | 1.14; 1.56 | 91% | 5.4; **18.1%** |
+| [Run 1](reports/paced-steady-1.txt), 50f55d1c | 7% | 0 | 1.22; **3.50**; 12.1 | 1.16; 1.71 | 93% | 3.7; 15% |
+| [Run 2](reports/paced-steady-2.txt), ea9c9a74 | 3% | **24** | 1.17; **2.70**; 30.8 | 1.14; 1.56 | 91% | 5.4; **18.1%** |
 
 | Workload | Figure | Target | 0.7.0 | Now |
 | --- | --- | --- | --- | --- |
-| [The split](reports/0.8-split.txt), 50f55d1c | Pages failed, of 110,828 | Under 50 | 645 | **314** |
+| [The split](reports/paced-split.txt), 50f55d1c | Pages failed, of 110,828 | Under 50 | 645 | **314** |
 | | Median; 99%, s | 8 for 99% | 1.8; 43 | 1.4; **32** |
 | | Routing updates; the directory's bytes | | 368 million; 5.1 GB | 245 million; 4.2 GB |
-| [The big owner](reports/0.8-big-owner.txt), ea9c9a74 | Its pages failed, of 2,237 | 0 | 359 | **818** |
+| [The big owner](reports/paced-big-owner.txt), ea9c9a74 | Its pages failed, of 2,237 | 0 | 359 | **818** |
 | | Other owners' pages: failed; median; 99%, s | 2.5 for 99% | 23; 1.4; 15.9 | 0; 1.15; 1.58 |
 
 The build of run 1 and the split sent streams of claims by name, which was [taken out again](late-offers.md), so the directory's bytes are now somewhat higher.
