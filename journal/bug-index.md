@@ -28,6 +28,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md) | open | availability | 3 |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | open | availability | 3 |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | open | checks | 3 |
+| [winner-of-two-rekeys-stays-dark](bugs/winner-of-two-rekeys-stays-dark.md) | not shown | availability | 1 |
 | [audit-excuses](bugs/audit-excuses.md) | not shown | checks | 2 |
 | [every-event-test-is-unsteady](bugs/every-event-test-is-unsteady.md) | not shown | checks | 2 |
 | [more-unsteady-tests](bugs/more-unsteady-tests.md) | not shown | checks | 2 |

@@ -117,7 +117,18 @@ The two builds played each mesh in turn, on 32 cores that ran nothing else. A me
 
 Bold figures are worse than 0.7.0's. b731fb62 has the pacer's first form, and 0ba1c9df all of this work. The median is 21 to 34% quicker in all six pairs, and the slowest 1% is quicker in five.
 We did not trace the 270 failures. **Processor time was not to rise, and it has:** by 3 to 10% in the last three pairs, although the first three were level. Those last also delivered 1 to 3 points fewer of the bytes.
-The two series had other seeds and hosts, so they do not show which change did that.
+The two series had other seeds and hosts, so the earlier build then played the last three meshes in turn with today's code.
+
+| Seed | Build | Pages failed | Median; 99%, ms | Bytes in time, % | Routers' cores |
+| --- | --- | --- | --- | --- | --- |
+| 82301 | b731fb62 | 29 | 859; 29,866 | 66 | 7.54 |
+| | Today's | 0 | 939; 11,728 | 59 | 7.89 |
+| 82302 | b731fb62 | 0 | 863; 2,731 | 72 | 7.39 |
+| | Today's | 0 | 856; 20,254 | 70 | 7.81 |
+| 82303 | b731fb62 | 0 | 802; 2,234 | 74 | 7.71 |
+| | Today's | 0 | 794; 2,328 | 83 | 7.77 |
+
+So the later changes cost about 4% of processor time. One build on one seed gave a slowest 1% of 5 and of 20 s, and on another 67 and 83% of the bytes, so single runs of these overloaded meshes rank neither tails nor bytes.
 
 ## What stands in the way
 
