@@ -46,7 +46,7 @@ These meshes have churn and `--apart 300`, and the load lasts 110 s. All fetches
 A transfer of over 20 MiB has no known end, and so is never due. Ranking it last among links would have cut its share of an uplink from a half to a thirty-second. So links with downloads take turns, as before, while a router carries such a transfer.
 
 **We overlooked copies.** The lab's downloads each have a flow of their own, but a second router's copy is one flow of many pieces, and so [was always due](bugs/copy-is-always-due.md). A test of whole routers showed it.
-A flow whose announced size has grown now keeps its link in the order of sizes. It does so for life, even after a rest, so a connection that is used again for a larger file does too. We have not measured how often that switches the new order off.
+A flow whose announced size has grown now keeps its link in the order of sizes. It does so [until it rests](bugs/used-connection-stays-a-run.md), so a connection that is used again at once for a larger file does too. We have not measured how often that switches the new order off.
 
 ## Did 0.7.0 fail more downloads than 0.6.0?
 

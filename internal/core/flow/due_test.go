@@ -57,6 +57,20 @@ func TestARunOfTransfersDoesNotGoBeforeAShorterDownload(t *testing.T) {
 	}
 }
 
+func TestARunEndsWithARest(t *testing.T) {
+	c := newChain()
+	long := c.transfer(200_000, 200_000)
+	c.carry(1000, long)
+	long.near.Expect(500_000)
+	long.size += 500_000
+	c.carry(7000, long)
+	long.near.Expect(5 << 20)
+	long.size += 5 << 20
+	if c.arrivals(750, 34, long); long.got != long.size {
+		t.Errorf("after 25 s it lacks %d bytes", long.size-long.got)
+	}
+}
+
 // toward has one friend as the only way.
 type toward struct {
 	chainRoutes

@@ -1,0 +1,17 @@
+# used-connection-stays-a-run
+
+State: fixed. Rank 3. Harm: availability.
+
+A long download starved beside shorter ones if its connection had once gone on from one answer to a longer one. No release had the order that this switched off.
+
+**Found by.** A review of [the fix for copies](copy-is-always-due.md), by a model.
+
+**Cause.** A flow that was marked as a run of transfers kept that mark for life, and took every link on its way out of the order by due times.
+
+**Fix.** The mark ends when the flow has rested for 5 s, with its count of bytes and its age. A copy that goes on is marked again when its size next grows.
+
+**Cost.** None that we know of. It was not measured at full size.
+
+**Tried and failed.** Nothing else was tried.
+
+**Test.** `flow.TestARunEndsWithARest`. Without the fix, four fifths of its 5 MiB are missing after 25 s.
