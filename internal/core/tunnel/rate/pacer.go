@@ -44,15 +44,14 @@ func (p *Pacer) Admits(now time.Duration, perSecond float64, burst time.Duration
 
 // Allows reports whether a packet may leave, keeping the backlog near burst at most.
 func (p *Pacer) Allows(now, burst time.Duration) bool {
-	if !p.paused {
-		p.paused = p.Backlog(now) >= burst+p.lead
-	} else if p.Backlog(now) <= burst/2+p.lead {
+	waits := p.waits(now, burst)
+	if p.paused && !waits {
 		late := now - p.ResumeAt(burst)
 		wanted := min(max(2*late-burst/4, 0), 3*burst)
 		p.lead += (wanted - p.lead) / 8
-		p.paused = false
 	}
-	return !p.paused
+	p.paused = waits
+	return !waits
 }
 
 // waits reports whether Allows would refuse, and changes nothing.
