@@ -99,6 +99,9 @@ func (p *pipe) Readable() bool { return p.in.Len() > 0 || p.inEnded }
 // Taken returns how many bytes the other end is known to have read from its stream.
 func (p *pipe) Taken() uint64 { return p.peerConsumed }
 
+// Untaken returns how many written bytes the other end is not yet known to have read.
+func (p *pipe) Untaken() uint64 { return p.written() - p.peerConsumed }
+
 // Acknowledge tells the other end how much has been read, ahead of whatever is written next.
 func (p *pipe) Acknowledge() {
 	p.ackOwed = true

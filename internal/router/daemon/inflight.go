@@ -17,7 +17,7 @@ const (
 // A taker is a stream that knows how much its other end has read.
 type taker interface {
 	Taken() uint64
-	AwaitTaken(ctx context.Context, n uint64) error
+	AwaitUntaken(ctx context.Context, most uint64) error
 }
 
 // heldClose writes one answer to a stream.
@@ -25,16 +25,13 @@ type heldClose struct {
 	http.ResponseWriter
 	ctx    context.Context
 	stream taker
-	// written is at most the stream's offset, since it leaves out heads and whatever was on its way at first.
-	written uint64
 	// The reader had taken counted bytes at countedAt, and before that took earlier in inFlightFor.
 	counted, earlier uint64
 	countedAt        time.Time
 }
 
 func holdClose(ctx context.Context, w http.ResponseWriter, stream taker) *heldClose {
-	taken := stream.Taken()
-	return &heldClose{ResponseWriter: w, ctx: ctx, stream: stream, written: taken, counted: taken, countedAt: time.Now()}
+	return &heldClose{ResponseWriter: w, ctx: ctx, stream: stream, counted: stream.Taken(), countedAt: time.Now()}
 }
 
 func (w *heldClose) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -45,11 +42,8 @@ func (w *heldClose) Write(p []byte) (int, error) {
 		w.earlier = uint64(float64(taken-w.counted) * float64(inFlightFor) / float64(since))
 		w.counted, w.countedAt = taken, time.Now()
 	}
-	if allowed := max(leastInFlight, w.earlier, taken-w.counted); w.written > taken+allowed {
-		if err := w.stream.AwaitTaken(w.ctx, w.written-allowed); err != nil {
-			return 0, err
-		}
+	if err := w.stream.AwaitUntaken(w.ctx, max(leastInFlight, w.earlier, taken-w.counted)); err != nil {
+		return 0, err
 	}
-	w.written += uint64(len(p))
 	return w.ResponseWriter.Write(p)
 }

@@ -42,8 +42,8 @@ func (s *steadyTaker) Taken() (n uint64) {
 	return n
 }
 
-func (s *steadyTaker) AwaitTaken(_ context.Context, n uint64) error {
-	for s.Taken() < n {
+func (s *steadyTaker) AwaitUntaken(_ context.Context, most uint64) error {
+	for len(s.ends) > 0 && s.Taken()+most < s.ends[len(s.ends)-1].n {
 		time.Sleep(10 * time.Millisecond)
 	}
 	return nil

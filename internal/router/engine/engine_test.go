@@ -133,3 +133,28 @@ func TestAPageKeepsItsPlaceUntilItHasCome(t *testing.T) {
 		far.Abort()
 	}
 }
+
+func TestAHolderWaitsForAReaderThatHasHalfClosedToRead(t *testing.T) {
+	long.Test(t)
+	const size, most = 600 << 10, 512 << 10
+	reader, link, visitors := pair(t)
+	near, err := reader.Prepare(t.Context(), link, web)
+	check(t, err)
+	defer near.Abort()
+	_, err = io.WriteString(near, "a request")
+	check(t, errors.Join(err, near.CloseWrite()))
+	far := <-visitors
+	defer far.Abort()
+	_, err = io.ReadAll(far)
+	check(t, err)
+	_, err = far.Write(make([]byte, 1000))
+	check(t, err)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if far.AwaitUntaken(ended, 999) == nil {
+		t.Error("the holder goes on, though its reader has read nothing")
+	}
+	go func() { _, _ = io.Copy(io.Discard, near) }()
+	_, err = far.Write(make([]byte, size))
+	check(t, errors.Join(err, far.AwaitUntaken(t.Context(), most)))
+}

@@ -52,3 +52,9 @@ func (c *Conn) Receipt(ctx context.Context) error {
 	}
 	return nil
 }
+
+// AwaitUntaken returns nil once the other end is known to have read all that was written but at most some bytes.
+// Unlike AwaitTaken, it goes on waiting if that end writes or half-closes. The conn must have started.
+func (c *Conn) AwaitUntaken(ctx context.Context, most uint64) error {
+	return c.waitUntil(ctx, func() bool { return c.stream.Untaken() <= most })
+}
