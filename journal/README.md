@@ -298,3 +298,4 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
 | [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | A record of 0.5 |
 | [Taking back weaker promises](stronger-promises.md) | In use |
+| [Notes of earlier releases](early-releases.md) | A record of 0.1 to 0.7 |
