@@ -11,7 +11,7 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-const rootHelp = `wick joins a private mesh of friends, in which members publish sites that do not lead back to them.
+const rootHelp = `wick joins a private mesh of friends, in which members publish sites that are hard to trace to them.
 
 Join     join INVITATION    join by a friend's invitation
          invite NAME        invite a friend; the very first member runs "wick init" before

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-Observers who add doors of their own name owners and readers up to twice as often, and learn about nine tenths of what their friends read. One patient member can have 35% of a small mesh's heralds after a week.
+Observers who add doors of their own name owners and readers up to twice as often, and learn most of what their friends read. One patient member can have 35% of a small mesh's heralds after a week.
 
 **Found by.** The project's own measurements of an earlier release.
 

@@ -2,7 +2,9 @@
 
 State: open. Rank 3. Harm: exposure.
 
-Observers who run 5% of the mesh and fetch a public site for a day name its owner 7.7% of the time, and 12.9% if they also note its downtime. The limit is 8%. An unlisted site's guard names 2.6% of owners that fail five times a day.
+Observers who run 5% of the mesh and fetch a public site for a day name its owner more often than our limit of 8% allows, above all if they also note its downtime.
+
+**How it showed.** They named 7.7% of owners, and 12.9% with downtime. An unlisted site's guard named 2.6% of owners that fail five times a day. [The threat model](../../docs/threat-model.md#how-often-you-would-be-named) has the latest figures.
 
 **Found by.** The project's own measurements of an earlier release.
 
