@@ -1,6 +1,6 @@
 # hung-disk-stops-an-inbox-on-another
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 While the disk with the router's directory hangs, an inbox on another disk answers nobody, its second router takes nothing, and `wick status` blames the inbox's folder.
 
@@ -8,8 +8,13 @@ While the disk with the router's directory hangs, an inbox on another disk answe
 
 **Cause.** `Folder.keep` writes the router's own receipt under the lock that every request takes. It passes over that write's errors, but waits for it without end.
 
-**Tried and failed.** Nothing was built.
+**Fix.** That receipt is written once the delivery is in its folder and the lock is free, and the sender waits for it for 3 s at most. A late write goes on by itself. The folder's own receipt, and not this one, stops repeats.
+A repeat writes it too, so a crash before it loses it only if the sender never tries again.
 
-**What to try.** Write that receipt away from the lock, and wait for it only briefly. A file that is sent again in that moment must still be known for a repeat.
+**Looked for elsewhere.** A second router's spool writes only to its own disk. The look for an earlier receipt is still under the lock, so a disk that also fails to answer reads still holds the inbox up.
 
-**Test.** `inbox.TestNoVisitorWaitsForTheRoutersOwnDisk` is expected to fail.
+**Cost.** A delivery takes 3 s longer while that disk hangs. If the router dies meanwhile and the inbox's folder is then lost, the same file comes again as a new one, as it already could after a full disk.
+
+**Tried and failed.** Nothing else was tried. The finder's script passed once with its fault and once without.
+
+**Test.** `inbox.TestNoVisitorWaitsForTheRoutersOwnDisk`, which was expected to fail, and `inbox.TestDeliveriesComeOnceWhileTheRoutersOwnDiskHangs`.

@@ -39,6 +39,7 @@ const (
 type Folder struct {
 	space
 	memory string // the directory of the router's receipts
+	noting receiptWriter
 }
 
 // Prepare makes a folder ready to receive. The router never does, so it writes nothing where a disk is not mounted.
@@ -80,7 +81,7 @@ func copyReceipts(from, to string) error {
 
 // NewFolder does not touch the disk. A path must have only one Folder at a time, but all may share a memory.
 func NewFolder(on Disk, path, memory string) *Folder {
-	return &Folder{space{disk: on, arriving: filepath.Join(path, ownPlace), counted: path, margin: rand.Float64()}, memory}
+	return &Folder{space: space{disk: on, arriving: filepath.Join(path, ownPlace), counted: path, margin: rand.Float64()}, memory: memory}
 }
 
 // Check reports whether the folder is prepared and can be written.
@@ -121,12 +122,12 @@ func (f *Folder) take(d Delivery, terms Terms) error { return f.keep(d, terms.La
 
 func (f *Folder) keep(d Delivery, most int64, terms Terms) error {
 	d, id := d.Hashed()
-	return f.receive(d.Content, most, terms.InboxLimits, func(draft Draft) error {
+	err := f.receive(d.Content, most, terms.InboxLimits, func(draft Draft) error {
 		if repeat, err := f.settledHas(id()); repeat || err != nil {
 			return err
 		}
-		staged, remembered := id().String()+"-"+SafeName(d.Name), f.memoryOf(id(), terms)
-		if earlier, _ := disk.Exists(remembered); earlier || terms.past == seen {
+		staged := id().String() + "-" + SafeName(d.Name)
+		if earlier, _ := disk.Exists(f.memoryOf(id(), terms)); earlier || terms.past == seen {
 			staged = earlierMark + staged
 		} else if asked, _ := disk.Exists(f.askedMark(id())); terms.past == perhapsSeen && !asked {
 			staged = id().String() + "-" + SafeName(PerhapsEarlier+SafeName(d.Name))
@@ -134,10 +135,12 @@ func (f *Folder) keep(d Delivery, most int64, terms Terms) error {
 		if err := draft.Install(staged); err != nil {
 			return err
 		}
-		// A router whose own disk is full still receives.
-		_ = errors.Join(disk.MakeDir(f.memory), f.disk.Write(remembered, strings.NewReader("")), f.disk.SyncDir(f.memory))
 		return f.settle()
 	})
+	if err == nil { // also for a repeat, since a crash may have come before this
+		f.noting.write(f.disk, f.memoryOf(id(), terms))
+	}
+	return err
 }
 
 // memoryOf returns the path of a router's receipt, which means nothing without the inbox's key.

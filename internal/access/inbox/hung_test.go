@@ -1,12 +1,12 @@
 package inbox
 
 import (
-	"errors"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // watchedDisk calls a function amid each write below a path.
@@ -25,14 +25,28 @@ func (d watchedDisk) Write(path string, content io.Reader) error {
 
 func TestNoVisitorWaitsForTheRoutersOwnDisk(t *testing.T) {
 	f, h := newFolder(t)
-	var breach error
 	f.disk = watchedDisk{Machine, f.memory, func() {
 		if !f.mu.TryLock() {
-			breach = errors.New("the router's receipt is written under the lock that every request takes")
+			t.Error("the router's receipt is written under the lock that every request takes")
 			return
 		}
 		f.mu.Unlock()
 	}}
 	check(t, parcel{"a.txt", "one"}.send(h))
-	knownbug.Expect(t, "hung-disk-stops-an-inbox-on-another", breach)
+}
+
+func TestDeliveriesComeOnceWhileTheRoutersOwnDiskHangs(t *testing.T) {
+	long.Test(t)
+	f, h := newFolder(t)
+	thaw := make(chan struct{})
+	f.disk = watchedDisk{Machine, f.memory, func() { <-thaw }}
+	for range 2 {
+		check(t, parcel{"a.txt", "one"}.send(h))
+	}
+	expectFiles(t, f, "a.txt=one")
+	close(thaw)
+	check(t, parcel{"a.txt", "one"}.send(h))
+	if receipts, err := os.ReadDir(f.memory); len(receipts) != 1 {
+		t.Errorf("once its disk is back, the router has the receipts %v, %v", receipts, err)
+	}
 }
