@@ -55,7 +55,11 @@ func (c *claiming) sayShutOff(owner home.Owner, blocks []home.Block) {
 		b, was := &blocks[i], before.BlockAt(blocks[i].Address)
 		if c.Listing == home.AsBefore && !b.Public() && c.mayHaveBeenPublic(owner, b.Address) {
 			unlisted = true
-			c.sayf("If you had made %s public, its public link is shut until you run \"wick claim %s --public\".", b.Name, naming.Quote(b.Name))
+			why := "If you had made %s public,"
+			if was != nil && was.Public() {
+				why = "Another router had a newer claim on %s, and may have unlisted it. So"
+			}
+			c.sayf(why+" its public link is shut until you run \"wick claim %s --public\".", b.Name, naming.Quote(b.Name))
 		}
 		moved := was == nil || was.Copied
 		unknown = unknown || moved && !b.Public() && before.Following(b.Address) == nil

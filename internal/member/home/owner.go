@@ -151,9 +151,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	if err := key.Verify(o.Network); err != nil {
 		return err
 	}
-	alwaysPublic := func(c *claim.Claim) bool {
-		return key.alwaysPublic(o.Mesh(), c) || slices.ContainsFunc(o.State.Withdrawn, func(w Withdrawal) bool { return w.Notice == key.publicity(c) })
-	}
+	alwaysPublic := func(c *claim.Claim) bool { return o.alwaysPublic(&key, c) }
 	best, unlisted, takeover := *newest, key.Unlisted || !alwaysPublic(newest), true
 	switch b := o.State.Block(name); {
 	case b == nil:
@@ -193,6 +191,18 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 		o.State.Withdrawn = append(o.State.Withdrawn, Withdrawal{Notice: key.publicity(&b.Claim), Friend: b.Legs == 0, StayDark: b.StayDark})
 	}
 	return nil
+}
+
+// alwaysPublic also goes by the notices that this router has yet to give.
+func (o Owner) alwaysPublic(key *BlockKey, c *claim.Claim) bool {
+	return key.alwaysPublic(o.Mesh(), c) || slices.ContainsFunc(o.State.Withdrawn, func(w Withdrawal) bool { return w.Notice == key.publicity(c) })
+}
+
+// DoubtsPublicity reports whether Reclaim would unlist a block that has always been public here, because newest lacks the notice that it still is.
+func (o Owner) DoubtsPublicity(name string, newest *claim.Claim) bool {
+	key, err := o.Key(name)
+	b := o.State.Block(name)
+	return err == nil && b != nil && b.Public() && newest.Beats(&b.Claim) && o.alwaysPublic(&key, &b.Claim) && !o.alwaysPublic(&key, newest)
 }
 
 // MakePublic lets any member visit a block. The way back is Reclaim, whose newer claim stops every public copy.
