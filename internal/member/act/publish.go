@@ -15,12 +15,13 @@ type Publication struct {
 }
 
 // On puts the service on a block, and returns what to tell the member.
-// Files that take the place of a backup's unlisted ones stay unlisted, whatever their path is here.
+// Files that take the place of unlisted ones, or follow them, stay unlisted, whatever their path is.
 func (p Publication) On(s *home.State, b *home.Block, mesh home.Mesh) (notes []string, _ error) {
 	if !p.IsInbox() && slices.ContainsFunc(b.Services, func(was home.Service) bool { return was.IsInbox() && was.SamePort(p.Service) }) {
 		return nil, fmt.Errorf("%s is an inbox, and all its senders could read what took its place: choose another name, or first run \"wick unpublish %s\"", b.Name, naming.Quote(b.Name))
 	}
-	if p.Listed && !p.ListSaid && slices.ContainsFunc(b.Paused, func(was home.Service) bool { return was.SamePort(p.Service) && was.Folder != "" && !was.Listed }) {
+	b.Unpublish(p.Service)
+	if p.Listed && !p.ListSaid && slices.Contains(b.GaveNoList, p.At()) {
 		p.Listed = false
 		notes = append(notes, fmt.Sprintf("No list of files is given after all, as %s gave none before. To give one, use \"wick publish --list\".", b.Name))
 	}

@@ -86,7 +86,7 @@ func (b *Block) Clone() Block {
 	c.Services, c.Paused = slices.Clone(b.Services), slices.Clone(b.Paused)
 	c.Links.Readers, c.Links.Revoked = slices.Clone(b.Links.Readers), slices.Clone(b.Links.Revoked)
 	c.Links.Ended, c.Holders = slices.Clone(b.Links.Ended), slices.Clone(b.Holders)
-	c.Links.Left = slices.Clone(b.Links.Left)
+	c.Links.Left, c.GaveNoList = slices.Clone(b.Links.Left), slices.Clone(b.GaveNoList)
 	return c
 }
 

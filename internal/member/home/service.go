@@ -133,11 +133,19 @@ func (s Service) malformed() bool {
 func (b *Block) Publish(service Service) {
 	b.Unpublish(service)
 	b.Services = append(b.Services, service)
+	if service.Folder != "" && !service.OneFile {
+		b.GaveNoList = slices.DeleteFunc(b.GaveNoList, func(p Port) bool { return p == service.At() })
+	}
 }
 
 // Unpublish removes the service on the port of another, and reports whether there was one.
 func (b *Block) Unpublish(port Service) bool {
 	before := len(b.Services) + len(b.Paused)
+	for _, was := range b.AllServices() {
+		if was.SamePort(port) && was.Folder != "" && !was.Listed && !slices.Contains(b.GaveNoList, port.At()) {
+			b.GaveNoList = append(b.GaveNoList, port.At())
+		}
+	}
 	b.Services, b.Paused = slices.DeleteFunc(b.Services, port.SamePort), slices.DeleteFunc(b.Paused, port.SamePort)
 	return len(b.Services)+len(b.Paused) < before
 }
