@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
@@ -113,6 +114,37 @@ func TestAFolderWithOnlyHeldBackFilesIsNotNamed(t *testing.T) {
 			follow(t, follower)
 			expect(text != signed)
 		}
+	}
+}
+
+func TestNoLinkOrEmptyFolderShowsTheMembersName(t *testing.T) {
+	defer func(own func() []string) { metadata.MemberNames = own }(metadata.MemberNames)
+	metadata.MemberNames = func() []string { return []string{"Ada Example"} }
+	first := published(t, t.TempDir())
+	for _, directory := range []string{"texts", "Ada Example drafts/2026", "ada_example.repo/.git", "empty"} {
+		must(t, os.MkdirAll(filepath.Join(first.Path, directory), 0o700))
+	}
+	put(t, first, "texts/cv.txt", "clean")
+	for name, target := range map[string]string{"Ada Example CV.txt": "texts/cv.txt", "Ada Example poems": "texts", "plain.txt": "texts/cv.txt"} {
+		must(t, os.Symlink(target, filepath.Join(first.Path, name)))
+	}
+	scanned(t, first)
+	lone := &Handler{Path: first.Path, Listed: true}
+	for _, h := range []*Handler{lone, first, followerOf(t, first)} {
+		for _, path := range []string{"/", filelist.ListPath} {
+			if body := get(h, path).Body.String(); strings.Contains(strings.ToLower(body), "ada") || !strings.Contains(body, "empty/") || !strings.Contains(body, "plain.txt") {
+				t.Errorf("%s has:\n%s", path, body)
+			}
+		}
+		for _, path := range []string{"/Ada%20Example%20CV.txt", "/Ada%20Example%20poems/cv.txt", "/Ada%20Example%20drafts/"} {
+			if status := get(h, path).Code; status != http.StatusNotFound {
+				t.Errorf("%s gives %d", path, status)
+			}
+		}
+	}
+	signing := &Handler{Path: first.Path, Listed: true, PenNames: func() []string { return []string{"Ada Example"} }}
+	if body := get(signing, "/").Body.String(); !strings.Contains(body, "Ada Example CV.txt") || !strings.Contains(body, "Ada Example drafts") {
+		t.Errorf("under that pen name, the list has:\n%s", body)
 	}
 }
 

@@ -1,12 +1,14 @@
 package folder
 
 import (
+	"io"
 	"io/fs"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/disk"
 )
@@ -44,6 +46,16 @@ func (t *tree) judge(place string) error {
 		return ErrOwnLink
 	}
 	return err
+}
+
+// namesMember reports whether a name that no file's search covers, as a link's or an empty directory's, is the member's and not let through.
+// A copy has only what its first router has published.
+func (h *Handler) namesMember(place string) bool {
+	if h.came != nil {
+		return false
+	}
+	traces := metadata.Find(filepath.Base(place)+"/", io.NewSectionReader(strings.NewReader(""), 0, 0))
+	return !h.allows(place, facts{Traces: traces}, func(filelist.Sum) bool { return false })
 }
 
 func leftOut(name string) bool { return judgeName(name) != nil }

@@ -109,7 +109,8 @@ func (h *Handler) addSum(t *tree, e *entry) {
 }
 
 func (s *Survey) count(e entry) {
-	heldBack := errors.Is(e.err, ErrHeldBack) && !errors.Is(e.err, ErrOwnLink)
+	reason, _ := errors.AsType[LeftOutError](e.err)
+	heldBack := reason == ErrHeldBack // and no other kind of it, which no agreement to a file lifts
 	switch {
 	case e.err != nil && !heldBack:
 		s.leaveOut(e.name, e.err)

@@ -34,6 +34,7 @@ const (
 	ErrRoutersOwn  LeftOutError = "a router's directory, or a copy of one"
 	ErrReceived    LeftOutError = "an inbox's folder, whose files are only for you"
 	ErrHeldBack    LeftOutError = "held back, since it names an author or a place"
+	ErrNamedLink   LeftOutError = "a symbolic link whose name has your account's full name"
 	ErrOwnLink     LeftOutError = "it has a secret link to this site, which a revoked reader could keep; use addresses that begin with /"
 	ErrNotCopied   LeftOutError = "not as it came from the site's other router"
 	ErrNoFrontPage LeftOutError = "a folder whose front page cannot be shown, and which therefore shows no list either"
@@ -41,8 +42,10 @@ const (
 
 func (r LeftOutError) Error() string { return string(r) }
 
-// Is makes ErrOwnLink a kind of ErrHeldBack: the file is there, and readers and followers are to have it no longer.
-func (r LeftOutError) Is(target error) bool { return r == ErrOwnLink && target == ErrHeldBack }
+// Is makes ErrOwnLink and ErrNamedLink kinds of ErrHeldBack: the file is there, and readers and followers are to have it no longer.
+func (r LeftOutError) Is(target error) bool {
+	return (r == ErrOwnLink || r == ErrNamedLink) && target == ErrHeldBack
+}
 
 // tree is a published folder, for the length of one request. It alone decides what is published.
 type tree struct {
@@ -245,6 +248,9 @@ func (t *tree) step(directory, name string) (place, listed string, _ error) {
 	}
 	// On Windows a link need not have the type of one.
 	place = filepath.Join(directory, name)
+	if info.Mode().Type() == fs.ModeSymlink && t.host.namesMember(place) {
+		return "", "", ErrNamedLink
+	}
 	if info.Mode().Type() == fs.ModeSymlink && len(t.disks.places) > 1 {
 		if err := t.turnTo(cmp.Or(filepath.FromSlash(t.leadsTo(slashed(place))), place)); err != nil {
 			return "", "", err

@@ -9,7 +9,7 @@ import (
 )
 
 // A directory that has files, all of which are held back, is held back too: its name may be that of their author.
-// An empty directory is published, since a copy of an archive must have it.
+// An empty directory is published, since a copy of an archive must have it, unless it has the member's name.
 
 // A load is the most that a directory has for readers, at any depth.
 type load byte
@@ -20,7 +20,7 @@ const (
 	something // also if a disk's fault leaves that open
 )
 
-// isVeiled reports whether a directory has only files that are held back, or is empty and lies in such a one.
+// isVeiled reports whether a directory has only files that are held back, or is empty and has the member's name or lies in a veiled one.
 func (t *tree) isVeiled(place string) bool {
 	if place == "." {
 		return false
@@ -29,7 +29,7 @@ func (t *tree) isVeiled(place string) bool {
 	if !known {
 		above := &directoryFiles{tree: t, place: filepath.Dir(place)}
 		load := t.loadOf(above, filepath.Base(place))
-		veiled = load == onlyHeldBack || load == nothing && t.isVeiled(above.place)
+		veiled = load == onlyHeldBack || load == nothing && (t.host.namesMember(place) || t.isVeiled(above.place))
 		if t.veiled == nil {
 			t.veiled = map[string]bool{}
 		}
