@@ -17,26 +17,29 @@ import (
 
 func TestATakeoverPublishesNoFileOfTheFollowersMember(t *testing.T) {
 	long.Test(t)
-	w, first, reader := newRing(t, 6)
-	second := w.mesh[2]
-	e := w.publishEssays(first)
-	more := w.TempDir()
-	w.write(filepath.Join(more, "lamps.txt"), "On port 81")
-	w.run(first, "serve", "essays", "81", more)
-	diary := filepath.Join(e.invite(first, second), "diary.txt")
-	w.inStep(first, second)
-	w.write(diary, "A friend's own")
-	phrase := w.keysToPaper(first)
-	first.Kill()
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second := w.mesh[2]
+		e := w.publishEssays(first)
+		more := w.TempDir()
+		w.write(filepath.Join(more, "lamps.txt"), "On port 81")
+		w.run(first, "serve", "essays", "81", more)
+		diary := filepath.Join(e.invite(first, second), "diary.txt")
+		w.inStep(first, second)
+		w.write(diary, "A friend's own")
+		keys := filepath.Join(w.TempDir(), "keys")
+		w.run(first, "keys", "remove", keys, "--key-file", keys+".key")
+		first.Kill()
 
-	w.says(w.answer(w.terminal(second), "wick rekey essays --phrase", phrase), "diary.txt", "site resume")
-	w.reads(reader, e.main+":81", "lamps.txt", "On port 81")
-	if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/diary.txt"); err == nil {
-		t.Fatalf("readers get %q", got)
-	}
-	w.check(os.Remove(diary))
-	w.run(second, "block", "resume", "essays")
-	w.reads(reader, e.main, "lamps.txt", "On lamps")
+		w.says(w.said(second, "rekey", "essays", "--keys", keys, "--key-file", keys+".key"), "diary.txt", "site resume")
+		w.reads(reader, e.main+":81", "lamps.txt", "On port 81")
+		if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/diary.txt"); err == nil {
+			t.Fatalf("readers get %q", got)
+		}
+		w.check(os.Remove(diary))
+		w.run(second, "block", "resume", "essays")
+		w.reads(reader, e.main, "lamps.txt", "On lamps")
+	})
 }
 
 func TestATakeoverPublishesNoCopyThatIsOutOfDate(t *testing.T) {

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -30,6 +32,31 @@ func TestABrowsersLaterPageTakesOneTripOnlyInTheVisitThatItsGateNames(t *testing
 			w.check(answer.Body.Close())
 			if trips := 1 + w.status(reader).Efforts.SecondTrips - before; trips != c.trips || answer.StatusCode != http.StatusOK {
 				t.Errorf("request %d, of the visit %q, has %d after %d trips", i, c.visit, answer.StatusCode, trips)
+			}
+		}
+	})
+}
+
+// TestRealClientsGetAFrontPageInOneTrip asks again if a request has missed its hello, since a busy machine can cause that. No machine is busy here.
+func TestEveryRequestThatIsWrittenInTimeGoesWithItsHello(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 8)
+		_, host := w.publishFolder(owner, map[string]string{"index.html": "On lamps"})
+		time.Sleep(time.Minute) // until the holder takes early data
+		for pause := time.Duration(0); pause < 100*time.Millisecond; pause += 11 * time.Millisecond {
+			before := w.status(reader).Efforts
+			conn, err := reader.Open(w.ctx, host, 80)
+			w.check(err)
+			time.Sleep(pause)
+			_, err = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: "+host+"\r\nConnection: close\r\n\r\n")
+			w.check(err)
+			page, err := io.ReadAll(conn)
+			w.check(errors.Join(err, conn.Close()))
+			after := w.status(reader).Efforts
+			inOneTrip := after.Openings == before.Openings+1 && after.SecondTrips == before.SecondTrips
+			if !inOneTrip || !strings.Contains(string(page), "On lamps") {
+				t.Errorf("a request after %v got %q, and the efforts went from %+v to %+v", pause, page, before, after)
 			}
 		}
 	})

@@ -108,14 +108,7 @@ func TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage(t *testing.T) {
 			w := calm(t)
 			c.plant(w)
 			slowest := report.Build(play(t, w)).Explanation.Worst[0]
-			got := slowest.Culprit()
-			// A run of losses can also silence the tunnel. That counts as loss only if lost packets there are blamed too.
-			if got.Cause == explain.Tunnel && slices.ContainsFunc(slowest.Shares, func(s explain.Share) bool {
-				return s.Cause == explain.Loss && strings.Contains(s.Where, c.where)
-			}) {
-				got.Cause = explain.Loss
-			}
-			if !slices.Contains(c.causes, got.Cause) || !strings.Contains(got.Where, c.where) {
+			if got := slowest.Culprit(); !slices.Contains(c.causes, got.Cause) || !strings.Contains(got.Where, c.where) {
 				t.Errorf("want %v at %q to come first in %+v", c.causes, c.where, slowest)
 			}
 		})

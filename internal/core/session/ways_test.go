@@ -8,7 +8,7 @@ import (
 )
 
 func TestAnAnswerTakesTheWayWithTheLeastLoadOnceThereIsACrowd(t *testing.T) {
-	straight, one, two := claim.Address{}, claim.Address{1}, claim.Address{2}
+	straight, one, two, former := claim.Address{}, claim.Address{1}, claim.Address{2}, claim.Address{3}
 	type pages struct {
 		n    int
 		age  time.Duration
@@ -24,9 +24,13 @@ func TestAnAnswerTakesTheWayWithTheLeastLoadOnceThereIsACrowd(t *testing.T) {
 		"many that have left":      {[]pages{by(40, goneAge, straight)}, one, straight, straight},
 		"a crowd":                  {[]pages{by(40, quiet/2, straight)}, two, straight, two},
 		"a crowd from that door":   {[]pages{by(40, quiet/2, straight)}, two, two, one},
-		"a few that are late":      {[]pages{by(40, quiet/2, straight), by(20, quiet/2, two), by(9, freshFor, one)}, one, straight, two},
-		"every way late":           {[]pages{by(12, freshFor, straight), by(8, freshFor, two), by(16, freshFor, one)}, one, straight, one},
-		"a way that fails at once": {[]pages{by(50, quiet/2, one, straight), by(5, quiet/2, two)}, one, straight, two},
+		"a few that are late":      {[]pages{by(40, quiet/2, straight), by(20, quiet/2, two), by(3, freshFor, one)}, former, straight, two},
+		"a way that fails at once": {[]pages{by(20, quiet/2, one, straight), by(5, quiet/2, two)}, former, straight, two},
+		// The herald that the hello came through is left at just four times another's load, and its lead.
+		"seven late near the reader": {[]pages{by(40, quiet/2, straight), by(20, quiet/2, two), by(7, freshFor, one)}, one, straight, one},
+		"eight late near the reader": {[]pages{by(40, quiet/2, straight), by(20, quiet/2, two), by(8, freshFor, one)}, one, straight, two},
+		"a near way that fails":      {[]pages{by(37, quiet/2, one, straight), by(5, quiet/2, two)}, one, straight, two},
+		"every way late":             {[]pages{by(12, freshFor, straight), by(8, freshFor, two), by(16, freshFor, one)}, one, straight, one},
 	} {
 		g := newGuardedRig(inMemory)
 		g.step(60 * second)

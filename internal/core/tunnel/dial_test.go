@@ -1,10 +1,12 @@
 package tunnel
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -56,22 +58,41 @@ func TestDiallingLeavesRoomOnASlowLine(t *testing.T) {
 	}
 }
 
-// On the slowest lines about one draw in six leaves a longer queue, so two thirds of fifteen must be good.
-func TestASlowLineIsNotFloodedAtFirst(t *testing.T) {
-	long.Test(t)
-	for _, mbit := range []float64{0.128, 0.25, 0.5, 1, 2} {
-		var bad []string
-		for seed := range uint64(15) {
-			n, a, b := connect(t, 1+seed, line{mbit: mbit, delay: 15 * ms, jitter: 2 * ms, queue: time.Second}, 0)
-			saturate(n, a, b, 8*time.Second)
-			if used, median := saturate(n, a, b, 20*time.Second), quantile(a.line.waits, 0.5); used < 0.9 || median > max(20*ms, scaled(6*ms, 1/mbit)) { // or half a packet
-				bad = append(bad, fmt.Sprintf("used %.2f with a queue of %v", used, median))
-			}
-		}
-		if len(bad) > 5 || mbit >= 0.5 && len(bad) > 0 {
-			t.Errorf("%g Mbit/s: %q", mbit, bad)
+// flood fills a new tunnel on a slow line with each of some seeds, and lists those that waste the line or leave a queue on it.
+func flood(t *testing.T, mbit float64, seeds uint64) (bad []error) {
+	for seed := range seeds {
+		n, a, b := connect(t, 1+seed, line{mbit: mbit, delay: 15 * ms, jitter: 2 * ms, queue: time.Second}, 0)
+		saturate(n, a, b, 8*time.Second)
+		if used, median := saturate(n, a, b, 20*time.Second), quantile(a.line.waits, 0.5); used < 0.9 || median > max(20*ms, scaled(6*ms, 1/mbit)) { // or half a packet
+			bad = append(bad, fmt.Errorf("seed %d used %.2f of %g Mbit/s, with a queue of %v", 1+seed, used, mbit, median.Round(ms)))
 		}
 	}
+	return bad
+}
+
+func TestASlowLineIsNotFloodedAtFirst(t *testing.T) {
+	long.Test(t)
+	for _, mbit := range []float64{0.5, 1, 2} {
+		if err := errors.Join(flood(t, mbit, 15)...); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// About one draw in six shows the bug, and more than a third would be a new one.
+func TestTheSlowestLinesAreNotFloodedAtFirst(t *testing.T) {
+	long.Test(t)
+	const seeds = 60
+	var breach error
+	for _, mbit := range []float64{0.128, 0.25} {
+		bad := flood(t, mbit, seeds)
+		if len(bad) > seeds/3 {
+			t.Error(errors.Join(bad...))
+		} else if bad != nil {
+			breach = bad[0]
+		}
+	}
+	knownbug.Expect(t, "slowest-lines-keep-a-queue", breach)
 }
 
 // A router that returns waits for DialledWithin, and then answers without the friends that it has not heard.

@@ -124,9 +124,9 @@ func TestPollingNamesOwnersThatGoAway(t *testing.T) {
 		t.Error(err)
 	}
 	// One run has under 30 pairs of blocks, so three lucky guesses would pass for a leak of twice a blind guess.
-	// So four runs are judged together. They leave out the polls, which take nearly all of the time.
+	// So eight runs are judged together, which notices any leak of 4% or more oftener than one run would. They leave out the polls, which take nearly all of the time.
 	pooled := leak.NewScorer()
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		x, unpolled := studytest.RunHere(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Seed = 0, 50, seed+1 })
 		if err := x.AddTo(pooled, x.Workload, x.Dir); err != nil {
 			t.Fatal(err)
