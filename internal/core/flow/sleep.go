@@ -2,6 +2,7 @@ package flow
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -26,6 +27,9 @@ type dormitory struct {
 	beds []sleeper
 	free []int32
 	task sched.Task
+	// A look that is under way has come to this link, and has yet to see these of its flows.
+	atLink int
+	unseen []Label
 }
 
 type sleeper struct {
@@ -60,26 +64,36 @@ func (s *Switch) watchCrowd(l *link) {
 	}
 }
 
+// putIdleToSleep looks through the crowded links in turn, and their flows in the order of their labels.
+// A map's order would decide which links stay crowded, and so when this runs next, and a simulation would not repeat.
 func (s *Switch) putIdleToSleep() {
-	now, slept := s.Loop.Now(), 0
-	for _, l := range s.links {
-		if l == nil || len(l.ports) < crowdedFrom {
+	d, now, slept := &s.dormitory, s.Loop.Now(), 0
+	for ; d.atLink < len(s.links); d.atLink++ {
+		l := s.links[d.atLink]
+		if l == nil {
 			continue
 		}
-		for _, p := range l.ports {
-			if p.idle(now) && p.other.idle(now) {
+		if d.unseen == nil && len(l.ports) >= crowdedFrom {
+			d.unseen = slices.Sorted(maps.Keys(l.ports))
+		}
+		for ; len(d.unseen) > 0; d.unseen = d.unseen[1:] {
+			if slept == sleepAtOnce {
+				s.Loop.At(&d.task, now+sleepGap)
+				return
+			}
+			if p := l.ports[d.unseen[0]]; p != nil && p.idle(now) && p.other.idle(now) {
 				s.sleep(p.flow)
 				slept++
-				if slept == sleepAtOnce {
-					s.Loop.At(&s.dormitory.task, now+sleepGap)
-					return
-				}
 			}
 		}
-		s.watchCrowd(l)
+		d.unseen = nil
 	}
+	d.atLink = 0
 	for _, l := range s.links {
-		if l != nil && len(l.ports) < len(l.asleep)/4 {
+		if l == nil {
+			continue
+		}
+		if s.watchCrowd(l); len(l.ports) < len(l.asleep)/4 {
 			l.ports = maps.Collect(maps.All(l.ports)) // a map never shrinks
 		}
 	}

@@ -2,6 +2,8 @@ package flow
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -98,5 +100,28 @@ func TestSleepingFlowsCountTowardsTheLimitAndTakeLittleRoom(t *testing.T) {
 	}
 	if s.flows > maxPorts+1 {
 		t.Errorf("%d flows are awake", s.flows)
+	}
+}
+
+// Which flows sleep first decides when the switch next looks, and a simulation must repeat that.
+func TestTheSameFlowsSleepFirstInEveryRun(t *testing.T) {
+	asleepFirst := func() []Label {
+		s, buf := newChain().switches[1], make([]byte, 1400)
+		for i := range 2 * sleepAtOnce {
+			open := Frame{Kind: KindOpen, Label: Label(2 * i), Address: claim.Address{byte(i)}}
+			_ = s.Receive(back, open.Append(nil))
+			s.Fill(ahead, buf)
+		}
+		s.Loop.Advance(2 * restTime)
+		s.Loop.Run()
+		first := slices.Sorted(maps.Keys(s.links[back].asleep))
+		s.Loop.Advance(2*restTime + sleepGap)
+		if s.Loop.Run(); len(first) != sleepAtOnce || len(s.links[back].ports) != 0 {
+			t.Fatalf("%d flows fall asleep at first, and %d stay awake", len(first), len(s.links[back].ports))
+		}
+		return first
+	}
+	if !slices.Equal(asleepFirst(), asleepFirst()) {
+		t.Error("two runs differ")
 	}
 }
