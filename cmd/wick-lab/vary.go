@@ -14,7 +14,7 @@ import (
 
 // variation holds the flags that change a workload before it is saved or played, whether for real or simulated.
 type variation struct {
-	until, delay               time.Duration
+	until, scoreFrom, delay    time.Duration
 	mixBytes, mixPercent       int
 	spikePercent               int
 	every, shortest, longest   time.Duration
@@ -36,6 +36,7 @@ type variation struct {
 func (v *variation) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.DurationVar(&v.until, "until", 0, "leave out the workload's events and fetches from this time on")
+	flags.DurationVar(&v.scoreFrom, "score-from", 0, "make the fetches before this time, but do not score them")
 	flags.BoolVar(&v.underLoad, "under-load", false, "score only the fetches whose whole deadline lies under load")
 	flags.DurationVar(&v.delay, "delay", 0, "add this delay to every link, in each direction")
 	flags.BoolVar(&v.shared, "shared-uplinks", false, "have all of a router's links share the rate of its fastest, as on a home line")
@@ -87,8 +88,8 @@ func (v *variation) open(path string) (*workload.Workload, error) {
 func (v *variation) apply(w *workload.Workload) error {
 	percentages := []int{v.mixPercent, v.sleepers.Percent, v.nights.Percent, v.blackout, v.ailing}
 	switch {
-	case v.until < 0 || v.delay < 0 || v.mixBytes < 0 || v.cutOver < 0:
-		return errors.New("--until, --delay, --mix and --cut-over cannot be negative")
+	case min(v.until, v.scoreFrom, v.delay, v.cutOver) < 0 || v.mixBytes < 0:
+		return errors.New("--until, --score-from, --delay, --mix and --cut-over cannot be negative")
 	case slices.Min(percentages) < 0 || slices.Max(percentages) > 100:
 		return errors.New("--mix-percent, --sleepers, --nights, --blackout and --ailing must be from 0 to 100")
 	case v.nights != workload.Nights{} && (v.clock < 0 || v.clock > workload.Day.Duration() || v.nights.Zones < 0 || v.nights.Zones > 24 || v.nights.Speed < 1 || v.nights.Speed > 10_000):
@@ -103,6 +104,7 @@ func (v *variation) apply(w *workload.Workload) error {
 	if v.until > 0 {
 		w.EndAt(workload.ToMillis(v.until))
 	}
+	w.ScoreFrom(workload.ToMillis(v.scoreFrom))
 	if v.underLoad {
 		w.ScoreUnderLoad()
 	}

@@ -125,10 +125,10 @@ func (j *judge) scoreLoad(index int, name string, later bool) (unrecorded int) {
 	end := min(load.End, j.covered-load.Deadline)
 	for i := range j.outcomes {
 		o := &j.outcomes[i]
-		if o.Load != index || o.Later != later || !o.expected || o.At > end || o.At >= load.End {
+		if o.Load != index || o.Later != later || !o.expected || o.At > end || !load.Counts(o.At) {
 			continue
 		}
-		summary.count(o, float64(o.Bytes)*8/1e9/max(end-load.Start, 1).Duration().Seconds())
+		summary.count(o, float64(o.Bytes)*8/1e9/max(end-load.Start-load.Lead, 1).Duration().Seconds())
 		if o.scored {
 			all, bySize[o.Bytes] = append(all, o.wait), append(bySize[o.Bytes], o.wait)
 		}

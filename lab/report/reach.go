@@ -37,7 +37,7 @@ func (j *judge) divideByReach() {
 		up := func(router int) bool { return j.history.Joined(router, router, o.At, end) }
 		held := func(c workload.GenuineClaim) bool { return c.At <= o.At && slices.ContainsFunc(c.Holders, up) }
 		switch {
-		case !o.expected || o.Later || o.Bytes != pages[0].Bytes || o.At >= load.End || end > j.covered:
+		case !o.expected || o.Later || o.Bytes != pages[0].Bytes || !load.Counts(o.At) || end > j.covered:
 		case o.scored:
 			if joined = append(joined, o.wait); !j.history.OnMainland(o.Client, o.At, end) {
 				inIslands = append(inIslands, o.wait)

@@ -76,3 +76,26 @@ func TestScoringUnderLoadChangesNoFetch(t *testing.T) {
 		t.Error("every fetch was under load already")
 	}
 }
+
+func TestScoringFromALaterTimeChangesNoFetch(t *testing.T) {
+	const from = 100_000
+	w := open(t, smallPath)
+	whole, before := w.Fetches(), NewHistory(open(t, smallPath))
+	w.ScoreFrom(from)
+	if err := w.Validate(); err != nil || !slices.Equal(w.Fetches(), whole) {
+		t.Fatalf("the fetches changed (%v)", err)
+	}
+	after := NewHistory(w)
+	for _, f := range whole {
+		if after.Scored(f) != (before.Scored(f) && f.At >= from) {
+			t.Fatalf("%+v is scored: %v", f, after.Scored(f))
+		}
+	}
+	if !slices.ContainsFunc(whole, after.Scored) || !slices.ContainsFunc(whole, func(f Fetch) bool { return before.Scored(f) && f.At < from }) {
+		t.Error("all fetches lie on one side of that time")
+	}
+	w.ScoreUnderLoad()
+	if w.EndAt(from / 2); w.Validate() != nil {
+		t.Errorf("a run that ends within its lead: %v", w.Validate())
+	}
+}

@@ -67,6 +67,7 @@
 //	    bytes   = the size at choose(weights of sizes)
 //
 // With the optional tail_ms, the load goes on for that long after end_ms. Those fetches are made, but not scored.
+// Nor are those within the optional lead_ms after start_ms.
 //
 // # Documents and later pages
 //

@@ -67,7 +67,7 @@ func Parse(data []byte) (*Workload, error) {
 func (l *Load) UnmarshalJSON(data []byte) error {
 	fields := map[string]any{
 		"documents": &l.Documents, "document_zipf": &l.DocumentZipf, "unique_percent": &l.UniquePercent, "text_percent": &l.TextPercent,
-		"ramp_ms": &l.Ramp, "later_percent": &l.LaterPercent, "later_after_ms": &l.LaterAfter, "tail_ms": &l.Tail,
+		"ramp_ms": &l.Ramp, "later_percent": &l.LaterPercent, "later_after_ms": &l.LaterAfter, "lead_ms": &l.Lead, "tail_ms": &l.Tail,
 	}
 	optional := slices.Collect(maps.Keys(fields))
 	maps.Copy(fields, map[string]any{

@@ -133,5 +133,5 @@ func (h *History) OnMainland(router int, from, to Millis) bool {
 // Scored reports whether the fetch counts.
 func (h *History) Scored(f Fetch) bool {
 	l := &h.w.Loads[f.Load]
-	return f.At < l.End && h.Reachable(f.Block, f.Client, f.At, f.At+l.Deadline)
+	return l.Counts(f.At) && h.Reachable(f.Block, f.Client, f.At, f.At+l.Deadline)
 }

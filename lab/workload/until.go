@@ -18,7 +18,7 @@ func (w *Workload) EndAt(end Millis) {
 	for i := range w.Loads {
 		l := &w.Loads[i]
 		l.End = min(l.End, end)
-		l.Tail = min(l.Tail, end-l.End)
+		l.Lead, l.Tail = min(l.Lead, l.End-l.Start), min(l.Tail, end-l.End)
 	}
 	w.Loads = slices.DeleteFunc(w.Loads, func(l Load) bool { return l.End <= l.Start })
 }
@@ -30,7 +30,14 @@ func (w *Workload) ScoreUnderLoad() {
 		last = max(last, l.Stop())
 	}
 	for i, l := range w.Loads {
-		end := max(l.Start, min(l.End, last-l.Deadline))
+		end := max(l.Start+l.Lead, min(l.End, last-l.Deadline))
 		w.Loads[i].End, w.Loads[i].Tail = end, l.Stop()-end
+	}
+}
+
+// ScoreFrom moves into the leads every fetch that begins before a time. The fetches stay the same.
+func (w *Workload) ScoreFrom(from Millis) {
+	for i, l := range w.Loads {
+		w.Loads[i].Lead = max(l.Lead, min(from, l.End)-l.Start)
 	}
 }

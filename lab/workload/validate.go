@@ -121,6 +121,8 @@ func (w *Workload) validateLoads() error {
 			problem = "needs a name of its own"
 		case !within(l.Start, 0, l.End) || l.End > w.Duration || !within(l.Tail, 0, w.Duration-l.End):
 			problem = "must start and end within the run, with its tail"
+		case !within(l.Lead, 0, l.End-l.Start):
+			problem = "has a lead that outlasts it"
 		case !within(l.PerS, 1, maxFetches) || !within(l.Deadline, 1, maxMillis):
 			problem = "needs a positive per_s and deadline_ms"
 		case !within(l.Blocks.First, 0, len(w.Blocks)) || !within(l.Blocks.Count, 1, len(w.Blocks)-l.Blocks.First):

@@ -68,10 +68,15 @@ type Load struct {
 	Sizes    []Size     `json:"sizes"`
 	Deadline Millis     `json:"deadline_ms"`
 	Seed     uint64     `json:"seed"`
+	// Lead is how long the load runs after Start, unscored. Without it, the first fetches find an empty mesh.
+	Lead Millis `json:"lead_ms,omitempty"`
 	// Tail is how long the load goes on after End, unscored. Without it, a backlog drains before its deadline.
 	Tail Millis `json:"tail_ms,omitempty"`
 	Reading
 }
+
+// Counts reports whether a fetch that begins at some time lies between the lead and the tail.
+func (l Load) Counts(at Millis) bool { return l.Start+l.Lead <= at && at < l.End }
 
 // Stop is when the load's last fetch has begun.
 func (l Load) Stop() Millis { return l.End + l.Tail }
