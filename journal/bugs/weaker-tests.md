@@ -17,6 +17,6 @@ Six tests were loosened for 0.7.0, and none of them named a bug for what it let 
 | A front page takes one trip | A real client gets five tries to write within the 100 ms that a hello waits | The tries stay, since a busy machine delays a browser. In virtual time, every request that is written within 99 ms must go with its hello. A wait of 60 ms fails that |
 | A herald's forgotten tether | Its script's flag `--all-guards` is gone, so nothing leads a router back to its first guard | The script is gone too. [The bug's own test](herald-forgets-tether-that-it-lists.md) still plays that return |
 
-**Cost.** The leak test takes about 100 s more of one core.
+**Cost.** The leak tests make five more runs of about 25 s each.
 
-**Test.** `explain.TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage`, `tunnel.TestASlowLineIsNotFloodedAtFirst`, `routing.TestPollingNamesOwnersThatGoAway`, `session.TestAnAnswerTakesTheWayWithTheLeastLoadOnceThereIsACrowd` and `e2e.TestEveryRequestThatIsWrittenInTimeGoesWithItsHello`.
+**Test.** `explain.TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage`, `tunnel.TestASlowLineIsNotFloodedAtFirst`, `routing.TestRoutingLinksNoBlocksOfOwnersThatGoAway`, `session.TestAnAnswerTakesTheWayWithTheLeastLoadOnceThereIsACrowd` and `e2e.TestEveryRequestThatIsWrittenInTimeGoesWithItsHello`.

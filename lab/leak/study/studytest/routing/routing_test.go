@@ -123,21 +123,30 @@ func TestPollingNamesOwnersThatGoAway(t *testing.T) {
 	if err := studytest.RoutingExceeds(r, 4); err != nil {
 		t.Error(err)
 	}
-	// One run has under 30 pairs of blocks, so three lucky guesses would pass for a leak of twice a blind guess.
-	// So eight runs are judged together, which notices any leak of 4% or more oftener than one run would. They leave out the polls, which take nearly all of the time.
+	// An analysis that links blocks without the polls is judged by the next test. One that gains from them is judged on this one run.
+	_, unpolled := runUnpolled(t, 1)
+	maps.DeleteFunc(r.Linking, func(name string, polled *leak.Share) bool {
+		return polled != nil && unpolled.Linking[name] != nil && polled.Value <= unpolled.Linking[name].Value
+	})
+	studytest.RoutingTellsNothing(t, r)
+}
+
+func runUnpolled(t *testing.T, seed uint64) (*studytest.Experiment, *leak.Results) {
+	return studytest.RunHere(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Seed = 0, 50, seed })
+}
+
+// One run has under 30 pairs of blocks, so three lucky guesses would pass for a leak of twice a blind guess.
+// Eight together notice any leak of 4% or more oftener than one would.
+func TestRoutingLinksNoBlocksOfOwnersThatGoAway(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	pooled := leak.NewScorer()
 	for seed := range uint64(8) {
-		x, unpolled := studytest.RunHere(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Seed = 0, 50, seed+1 })
+		x, _ := runUnpolled(t, 1+seed)
 		if err := x.AddTo(pooled, x.Workload, x.Dir); err != nil {
 			t.Fatal(err)
 		}
-		if seed == 0 { // An analysis that gains from the polls is still judged on its one run.
-			maps.DeleteFunc(r.Linking, func(name string, polled *leak.Share) bool {
-				return polled != nil && unpolled.Linking[name] != nil && polled.Value <= unpolled.Linking[name].Value
-			})
-		}
 	}
-	studytest.RoutingTellsNothing(t, r)
 	studytest.RoutingTellsNothing(t, pooled.Results())
 }
 
