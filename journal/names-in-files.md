@@ -38,3 +38,33 @@ and 22.5 s once a text was divided into words only if it had the letters of the 
 
 The first patterns for markup ran over every text that had "= " in it, which doubled that time. They now run only on the line of a mark.
 "Author" before a capital names somebody in a page's comment, but in a style sheet it labels the box about the author. The line below an AsciiDoc title may be its date.
+
+## The words of a PDF
+
+| Option | Measured | Verdict |
+| --- | --- | --- |
+| PDFium as WebAssembly | 6.4 s and 329 MB to start, and 2.2 s for 272 pages, in one run | It reads most fonts and is bounded best, but each command would pay that start, and a 32-bit router could only interpret it |
+| ledongthuc/pdf | Read, and not run | It makes a table of whatever size the file says, and follows loops. Running out of memory cannot be recovered from |
+| seehuhn.de/go/pdf, and a library of shapes' names | Could not be fetched | Not tried |
+| **pdfcpu for objects and streams, and wick's own code for pages and fonts** | 313 real PDFs in 19 s | Built. It has limits for each table and stream. wick adds one for all work, in bytes and not in time, so a slow machine gives the same verdict |
+
+Those PDFs are TeX Live's and Debian's manuals, among them Japanese, Chinese and Russian ones, and py-pdf's samples. Of 100,825 words that Poppler's `pdftotext` found in their first 12 pages, 252 were missed.
+Those that were looked at are TeX's angle brackets read as letters, black letter, and ligatures. Three files could not be read: one is encrypted, one damaged, and one is a table of fonts.
+
+## Lists for the other tags, and unknown formats
+
+The rules were tuned on the Hugo sites and the photographs, and a few on the other rows. Whether a file is held back needlessly is model-labelled.
+
+| Files | Held back before | Now | The added ones |
+| --- | --- | --- | --- |
+| 1,280 of 12 Hugo themes' example sites, built for `/` | 315 | 315 | None. Five sites have no file held back, as before |
+| 112 of ianare/exif-samples | 33 | 41 | Three have their owner's name in the camera's notes, and one a city. Three have capitals in a caption, and one is macOS's note on a folder |
+| 313 PDFs | 246 | 247 | A damaged one. They took 3.9 s before, and 21 and 23 s now |
+| 201 of ExifTool's tests, in many formats | 81 | 137 | Mostly formats that wick does not know. Not judged |
+| 6,940 of Debian's documentation | 122 of 6,883 | 212 | 67 pages give their address on the web, 5 are CGI scripts, and 13 are scripts and style sheets that name their author. Four texts have a capitalised word in a comment, needlessly |
+
+Holding back every photograph with a camera's notes was judged, and not built: nearly all cameras write some. A text in them counts unless its words are the camera's model or on a list of settings.
+A city that is only a number there, as Pentax has it, is missed.
+
+**Wrong guesses.** A licence with no version held back Sphinx's own style sheets, until its `:license:` counted. Any word that began like the account's name held back a style sheet for "Whitespace" and "Pager", so only the very word counts.
+A library for file types was not used: marks of two bytes would hold back one file of noise in some thousands.

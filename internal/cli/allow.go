@@ -224,13 +224,12 @@ func handlerOf(dir *home.Dir, s home.Service) (*folder.Handler, *home.Agreement,
 }
 
 // survey goes through a published folder, and hashes the telling files that wanted picks.
-func survey(dir *home.Dir, s home.Service, wanted func(string) bool) (folder.Survey, *home.Agreement, error) {
-	files, agreement, err := handlerOf(dir, s)
+func survey(dir *home.Dir, s home.Service, wanted func(string) bool) (folder.Survey, error) {
+	files, _, err := handlerOf(dir, s)
 	if err != nil {
-		return folder.Survey{}, nil, err
+		return folder.Survey{}, err
 	}
-	found, err := files.Survey(wanted)
-	return found, agreement, err
+	return files.Survey(wanted)
 }
 
 func (s scope) path(file folder.Telling) string {
@@ -245,27 +244,20 @@ func (s scope) only(files []folder.Telling) []folder.Telling {
 }
 
 func (a *app) listTelling(dir *home.Dir, s scope) error {
-	found, agreement, err := survey(dir, s.Service, nil)
-	heldBack, inherited := found.Unagreed(agreement)
-	standing := map[string]string{}
-	for _, file := range heldBack {
-		standing[file.Place] = "held back"
-	}
-	for _, file := range inherited {
-		standing[file.Place] = "served as before the upgrade"
-	}
+	found, err := survey(dir, s.Service, nil)
+	standing := map[bool]string{true: "held back", false: "allowed"}
 	for _, file := range s.only(found.Telling) {
-		a.printf("%s: %s; %s", s.path(file), file.Traces, cmp.Or(standing[file.Place], "allowed"))
+		a.printf("%s: %s; %s", s.path(file), file.Traces, standing[file.HeldBack])
 	}
 	return err
 }
 
 func (a *app) allow(dir *home.Dir, s scope, always bool, shown string, mesh home.Mesh) error {
-	found, agreement, err := survey(dir, s.Service, func(place string) bool { return !always && s.place.Covers(place) })
+	found, err := survey(dir, s.Service, func(place string) bool { return !always && s.place.Covers(place) })
 	if err != nil {
 		return err
 	}
-	unagreed := s.only(slices.Concat(found.Unagreed(agreement)))
+	unagreed := s.only(found.HeldBack())
 	var again []folder.Telling // allowed already, but an old disk may be about to lose that
 	if !mesh.Current {
 		again = alreadyAllowed(s.only(found.Telling), unagreed, !always)

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -63,8 +62,8 @@ func (a *app) member(dir *home.Dir) homepage.Member {
 		Dir: dir, News: a.newsReader(dir), Run: a.runAnother, Fleeting: a.fleeting,
 		Examine: func(ctx context.Context) doctor.Report { return doctor.Examine(ctx, dir, a.router(), doctor.Look) },
 		HeldBack: func(s home.Service) []folder.Telling {
-			found, _, _ := survey(dir, s, nil) // a warning tells of a folder that cannot be read
-			return slices.DeleteFunc(found.Telling, func(file folder.Telling) bool { return !file.HeldBack })
+			found, _ := survey(dir, s, nil) // a warning tells of a folder that cannot be read
+			return found.HeldBack()
 		},
 	}
 }

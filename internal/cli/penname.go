@@ -36,7 +36,7 @@ func (a *app) allowNames(dir *home.Dir, s scope, names penNames, mesh home.Mesh)
 	}
 	a.unkept = allowance
 	a.printf("From now on, %s holds back no file in %s.", &names, printable(s.Folder))
-	found, agreement, err := survey(dir, s.Service, nil)
+	found, err := survey(dir, s.Service, nil)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (a *app) allowNames(dir *home.Dir, s scope, names penNames, mesh home.Mesh)
 			a.sayf("No file there has the name %s just now.", strconv.QuoteToGraphic(name))
 		}
 	}
-	heldBack, _ := found.Unagreed(agreement)
+	heldBack := found.HeldBack()
 	a.nameTelling("Still held back:", heldBack)
 	return nil
 }

@@ -52,7 +52,7 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	if err := takeUp(dir, service); err != nil {
 		return err
 	}
-	found, agreement, err := survey(dir, *service, nil)
+	found, err := survey(dir, *service, nil)
 	if err != nil {
 		return fmt.Errorf("cannot publish %s: %w", path, err)
 	}
@@ -77,14 +77,13 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	for _, reason := range slices.Sorted(maps.Keys(found.LeftOut)) {
 		a.sayf("Left out (%s): %s", reason, someNames(found.LeftOut[reason]))
 	}
-	heldBack, inherited := found.Unagreed(agreement)
+	heldBack := found.HeldBack()
 	const mostNamed = 20
 	a.nameTelling("Held back, since readers would find an author or a place in them:", heldBack[:min(len(heldBack), mostNamed)])
 	if more := len(heldBack) - mostNamed; more > 0 {
 		a.sayf("  and %d more, which \"wick allow --list\" shows.\nFor an archive of other people's work, \"wick allow --always %s\" holds nothing back.", more, naming.Quote(path))
 	}
-	a.nameTelling("Still served as before the upgrade, although readers can find an author or a place in them:", inherited)
-	if len(heldBack)+len(inherited) > 0 {
+	if len(heldBack) > 0 {
 		a.sayf("Clean them, for instance with mat2, or publish them as they are with \"wick allow %s\".", naming.Quote(path))
 	}
 	if slices.ContainsFunc(heldBack, func(file folder.Telling) bool { return file.Traces.OnlyNames() }) {

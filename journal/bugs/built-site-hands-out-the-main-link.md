@@ -16,6 +16,6 @@ No agreement covers that, not even `wick allow --always`, which was given for ot
 **Cost.** A site that was built so loses those files until it is built for `/`. A text is now read to 64 MiB, where names were sought in its first megabyte. Every folder is searched once more after the upgrade.
 
 **Tried and failed.** An independent test of the first form, by a model, got the link from a folder that `wget` had named after it, and from a second site of the same folder. Names are now searched too, and each site looks for the links of all that publish its folder.
-A link that is split by markup or spelt in base 64 is not found, and nor is one [in the words of a PDF](own-link-is-shown-in-a-pdf.md).
+A link that is spelt in base 64 is not found. One that is split by markup, or [in the words of a PDF](own-link-is-shown-in-a-pdf.md), was not either at first.
 
 **Test.** `folder.TestNoFileGivesOutItsOwnSitesLink` and `metadata.FuzzALinkIsFoundWhereverItLies`.

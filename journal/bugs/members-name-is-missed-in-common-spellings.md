@@ -10,6 +10,6 @@ The name of the member's account was served in Windows-1252, in the escapes of R
 
 **Fix.** Each piece of a text is searched in every way that it may be read: with its escapes undone, in five code pages if it is not UTF-8, and with its tags dropped or as spaces. The path is searched too.
 
-**Cost.** A page is searched up to four times. The words of a PDF, and the older encodings of Asian scripts, are [still not searched](names-that-no-pattern-finds.md).
+**Cost.** A page is searched up to four times. The words of a PDF, and the older encodings of Asian scripts, were [searched only later](names-that-no-pattern-finds.md).
 
 **Test.** `metadata.TestTheMembersOwnNameIsFoundInAnyText`.

@@ -1,13 +1,17 @@
 # own-link-is-shown-in-a-pdf
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-A PDF that shows your site's secret link as plain words is served, so a reader whom you revoke can keep that link.
+A PDF that showed your site's secret link as plain words was served, so a reader whom you revoked could keep that link.
 
-**Found by.** An independent test of [the fix for other files](built-site-hands-out-the-main-link.md), by a model, in 2 of 2 runs. A link that can be clicked is found.
+**Found by.** An independent test of [the fix for other files](built-site-hands-out-the-main-link.md), by a model, in 2 of 2 runs. A link that can be clicked was found.
 
-**Cause.** A PDF's words are numbers in a font, and wick reads only its properties and objects.
+**Cause.** A PDF's words are numbers in a font, and wick read only its properties and objects.
 
-**Tried and failed.** Nothing was built. It takes a parser of PDF pages and fonts.
+**Fix.** The package `pdftext` [reads them](../names-in-files.md#the-words-of-a-pdf). A link is found also if a line's end, a hyphen or a tag cuts it, in any text.
 
-**Test.** `folder.TestNoPDFShowsItsOwnSitesLink` is expected to fail.
+**Wrong guess.** The first form missed the link in the PDFs that Chromium printed: "fl" had become one letter.
+
+**What it does not do.** A picture of a link is not read. A PDF that cannot be read is held back, and is the member's to allow.
+
+**Test.** `folder.TestNoPDFShowsItsOwnSitesLink`, `metadata.TestWhatAPrintedPDFShowsIsFound` and `metadata.TestALinkIsFoundHoweverItIsCutOrPacked`.

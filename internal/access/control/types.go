@@ -267,8 +267,7 @@ func (s Service) OutOfReach() bool { return s.Trouble == Missing || s.Trouble ==
 
 // Telling has a folder's files that name an author or a place, and that the member has not agreed to publish.
 type Telling struct {
-	HeldBack  TellingFiles `json:"held_back,omitzero"`
-	Inherited TellingFiles `json:"served_as_before,omitzero"` // an older release served them, so this one does
+	HeldBack TellingFiles `json:"held_back,omitzero"`
 	// OwnLink has the files that are not served since they have a secret link to the site itself.
 	OwnLink TellingFiles `json:"own_link,omitzero"`
 }

@@ -30,10 +30,6 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 				problem := fmt.Sprintf("Readers of %s do not get these files, which name an author or a place: %s.", b.Name, fileNames(s.HeldBack))
 				findings = append(findings, Finding{Blocks, false, problem, remedy})
 			}
-			if s.Inherited.Count > 0 {
-				problem := fmt.Sprintf("Readers of %s still get these files, as before the upgrade, although they name an author or a place: %s.", b.Name, fileNames(s.Inherited))
-				findings = append(findings, Finding{Blocks, false, problem, remedy + " With --undo it holds them back."})
-			}
 		}
 	}
 	return findings

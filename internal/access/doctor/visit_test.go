@@ -57,8 +57,6 @@ func TestAFolderThatWasMadeForAnotherPlaceIsToldThat(t *testing.T) {
 	}{
 		{"lacks: /blog/a.css, /blog/fog/.", []string{"index.html", `<link rel=stylesheet href=/blog/a.css><a href=/blog/fog/>Fog</a>`, "a.css", "", "fog/index.html", ""}},
 		{"to old.example.", []string{"Default.HTM", `<meta http-equiv=Refresh content="0; URL='https://old.example/en/'">`}},
-		{"in sitemap.xml that it was made for jo.example.", []string{"index.html", "", "sitemap.xml", "<url><loc>https://jo.example/blog/</loc></url>"}},
-		{"in CNAME that it was made for jo.example.", []string{"index.md", "", "CNAME", "jo.example\n"}},
 		{"is a program, index.php", []string{"index.php", "<?php"}},
 		{`its folder "public" has one`, []string{"config.toml", "", "public/index.html", "<p>"}},
 		{"[]", []string{"index.html", sound, "fog.html", "", "sub/cafe\u0301.html", "", "sitemap.xml", "<loc>/fog</loc>", "index.php", "", "public/index.html", "<p>"}},

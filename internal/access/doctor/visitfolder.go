@@ -24,8 +24,7 @@ var (
 	// programFront is a front page that a web server would run.
 	programFront = regexp.MustCompile(`(?i)^(index|default)\.(php\d?|aspx?|jsp|cgi|pl)$`)
 	// builtInto are the folders into which generators write a site.
-	builtInto   = []string{"public", "_site", "site", "dist", "build"}
-	sitemapPage = regexp.MustCompile(`<loc>\s*([^<\s]+)`)
+	builtInto = []string{"public", "_site", "site", "dist", "build"}
 )
 
 // visitFolder reads only within the folder.
@@ -55,12 +54,6 @@ func visitFolder(site, top string) []Finding {
 			`If the site was built for another address, build it again with "/" as its address. Otherwise compare the names, in which capitals count.`,
 		})
 	}
-	if file, host := formerHome(root); host != "" && !slices.Contains(f.outside(), host) {
-		findings = append(findings, Finding{
-			Blocks, false, fmt.Sprintf("Readers of %s can see in %s that it was made for %s.", site, file, host),
-			`If that address tells who you are, build the site again with "/" as its address, and delete what still has it.`,
-		})
-	}
 	return findings
 }
 
@@ -77,7 +70,7 @@ func unfinished(site string, root *os.Root, names []string) []Finding {
 	for _, name := range names {
 		if programFront.MatchString(name) {
 			return []Finding{{
-				Blocks, false, fmt.Sprintf("The front page of %s is a program, %s, which wick does not run. Readers can fetch the program's files, with any password in them.", site, name),
+				Blocks, false, fmt.Sprintf("The front page of %s is a program, %s, which wick does not run. It holds back the program's source, but readers can fetch its other files.", site, name),
 				"Take the site off. Publish the web server that runs the program, or a copy of its pages.",
 			}}
 		} else if slices.Contains(builtInto, name) && readSmall(root, name+"/index.html") != nil {
@@ -108,12 +101,4 @@ func (f front) lackingIn(root *os.Root) (lacking []string) {
 		}
 	}
 	return lacking
-}
-
-// formerHome returns a file that no page shows and that has the site's address outside the mesh.
-func formerHome(root *os.Root) (file, host string) {
-	if page := sitemapPage.FindSubmatch(readSmall(root, "sitemap.xml")); page != nil && outsideHost(string(page[1])) != "" {
-		return "sitemap.xml", outsideHost(string(page[1]))
-	}
-	return "CNAME", outsideHost("//" + strings.TrimSpace(string(readSmall(root, "CNAME"))))
 }

@@ -5,7 +5,7 @@ package folder
 import (
 	"bytes"
 	"compress/gzip"
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,7 +17,7 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestNoFileGivesOutItsOwnSitesLink(t *testing.T) {
@@ -59,13 +59,43 @@ func TestNoNameGivesOutItsOwnSitesLink(t *testing.T) {
 
 func TestNoPDFShowsItsOwnSitesLink(t *testing.T) {
 	own := claim.Link{Block: claim.Address{1}, Secret: claim.Secret{2}}
-	h := folderOf(t, map[string]string{"paper.pdf": fmt.Sprintf("%%PDF-1.4\n1 0 obj<<>>stream\nBT <%x> Tj ET\nendstream endobj\n%%%%EOF", own.Host())})
+	h := folderOf(t, map[string]string{"paper.pdf": pdfShowing(own.Host()), "other.pdf": pdfShowing(own.Block.Host())})
 	h.Addresses = []claim.Address{own.Block}
-	var breach error
-	if get(h, "/paper.pdf").Code == http.StatusOK {
-		breach = errors.New("a page that shows the link is served")
+	expectStatus(t, h, map[string]int{"/paper.pdf": http.StatusNotFound, "/other.pdf": http.StatusOK})
+	h.Allowed = func(string, int64, func(filelist.Sum) bool) bool { return true }
+	expectStatus(t, h, map[string]int{"/paper.pdf": http.StatusNotFound})
+}
+
+func pdfShowing(text string) string {
+	program := fmt.Sprintf("BT /F 9 Tf <%x> Tj ET", text)
+	file, table := "%PDF-1.4\n", "xref\n0 5\n0000000000 65535 f \n"
+	for i, object := range []string{
+		"<</Type/Catalog/Pages 2 0 R>>", "<</Type/Pages/Count 1/Kids[3 0 R]>>", "<</Type/Page/Parent 2 0 R/Contents 4 0 R/Resources<</Font<</F<</Subtype/Type1>>>>>>>>",
+		fmt.Sprintf("<</Length %d>>\nstream\n%s\nendstream", len(program), program),
+	} {
+		table += fmt.Sprintf("%010d 00000 n \n", len(file))
+		file += fmt.Sprintf("%d 0 obj\n%s\nendobj\n", i+1, object)
 	}
-	knownbug.Expect(t, "own-link-is-shown-in-a-pdf", breach)
+	return fmt.Sprintf("%s%strailer\n<</Root 1 0 R/Size 5>>\nstartxref\n%d\n%%%%EOF\n", file, table, len(file))
+}
+
+func TestASitemapGivesNoReaderTheSitesFormerAddress(t *testing.T) {
+	h := folderOf(t, map[string]string{"index.html": "<p>Lamps", "sitemap.xml": "<urlset><url><loc>https://lamplighter.example/</loc></url></urlset>"})
+	expectStatus(t, h, map[string]int{"/": http.StatusOK, "/sitemap.xml": http.StatusNotFound})
+	h.PenNames = func() []string { return []string{"lamplighter.example"} }
+	expectStatus(t, h, map[string]int{"/sitemap.xml": http.StatusOK})
+}
+
+func TestAFileThatOnlyAnOlderReleaseServedIsHeldBack(t *testing.T) {
+	h := folderOf(t, map[string]string{"essay.md": signed})
+	agreement := &home.Agreement{}
+	h.Allowed = Agreed(func() *home.Agreement { return agreement })
+	file := home.AllowedFile{Place: "essay.md", Size: int64(len(signed)), Sum: sha256.Sum256([]byte(signed)), Inherited: true}
+	agreement.Add(file)
+	expectStatus(t, h, map[string]int{"/essay.md": http.StatusNotFound})
+	file.Inherited = false
+	agreement.Add(file)
+	expectStatus(t, h, map[string]int{"/essay.md": http.StatusOK})
 }
 
 func TestWithoutTheListNoFolderIsListed(t *testing.T) {

@@ -28,10 +28,11 @@ var properties = patterns{
 		`<author>(\s*<([\w-]+\s*/?|/\w+-name)>)*\s*[^<\s][^<]*</`,                                    // spreadsheets' comments, FictionBook and feeds
 		`<managingEditor>\s*[^<\s]`, `<webMaster>\s*[^<\s]`, `<itunes:(author|name|email)>\s*[^<\s]`, // feeds
 		`<owner(Name|Email)>\s*[^<\s]`, `<contrib[\s>]`, `<docAuthor>\s*[^<\s]`, // OPML, JATS and TEI
+		`<sf:authors>\s*<sf:string sfa:string="[^"]`, `Author</key>\s*<string>[^<]`, // Apple's documents and lists
 		`\{\\(author|manager|operator|\*\\atnauthor)( [^}]|\\['u])`, `\\revtbl\s*\{[^;}]`, // RTF
 	),
 	places: anyOf(
-		`exif:GPSLatitude[=>]`, `photoshop:City`+xmpValue, `<trkpt `, `<wpt\s+l`,
+		`exif:GPSLatitude[=>]`, `photoshop:City`+xmpValue, `<trkpt `, `<wpt\s+l`, `<coordinates>\s*[-\d]`,
 		`Iptc4xmp(Ext|Core):(City|Sublocation|Location|LocationName|ProvinceState|CiAdrCity|CiAdrExtadr)`+xmpValue,
 	),
 }
@@ -70,6 +71,7 @@ func (s *search) properties(data []byte) {
 	}
 	s.match(properties, data, propertyNames)
 	s.sortNames(data)
+	s.xmp(data)
 	if pdfComment().Match(data) && pdfTitle().Match(data) {
 		s.perhaps()
 	}

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"io"
 	"slices"
 	"strings"
@@ -31,7 +32,43 @@ func SitesIn(name string) Sites {
 // linksInText searches a text as far as the budget reaches, which is further than it is searched for names.
 func (s *search) linksInText(content *io.SectionReader) {
 	for _, data := range windows(io.NewSectionReader(content, 0, min(content.Size(), budget))) {
-		s.links(decode(data))
+		text := decode(data)
+		s.links(text)
+		s.foldedLinks(text)
+	}
+}
+
+// foldedLinks notes the secret links that are cut into pieces, as by the end of a line, by a hyphen or by tags.
+func (s *search) foldedLinks(text []byte) {
+	const keep, longestTag = 4 * claim.LinkLetters, 1 << 10
+	var run []byte
+	var starts []bool // whether a piece starts with each letter
+	isCut, lastFigure := true, 0
+	for at := 0; at < len(text); at++ {
+		switch c := text[at]; {
+		case isLinkLetter(c):
+			if len(run) == keep {
+				run, starts, lastFigure = append(run[:0], run[keep/2:]...), append(starts[:0], starts[keep/2:]...), lastFigure-keep/2
+			}
+			if run, starts, isCut = append(run, c), append(starts, isCut), false; c <= '7' {
+				lastFigure = len(run)
+			}
+			if at+1 < len(text) && isLinkLetter(text[at+1]) || lastFigure <= 0 {
+				continue
+			}
+			// Prose is spared the checksum, since all but two links in a million have a figure.
+			for _, letters := range []int{claim.ShortLinkLetters, claim.LinkLetters} {
+				if from := len(run) - letters; from >= 0 && starts[from] && lastFigure > from {
+					s.link(run[from:])
+				}
+			}
+		case c <= ' ', c == '-':
+			isCut = true
+		case c == '<' && bytes.IndexByte(text[at:min(len(text), at+longestTag)], '>') > 0:
+			at, isCut = at+bytes.IndexByte(text[at:], '>'), true
+		default:
+			run, starts, isCut, lastFigure = run[:0], starts[:0], true, 0
+		}
 	}
 }
 
@@ -57,12 +94,15 @@ func (s *search) linkIn(run []byte) {
 		if len(run) < letters {
 			return
 		}
-		for _, label := range [][]byte{run[:letters], run[len(run)-letters:]} {
-			if link, err := claim.ParseLink(string(label) + claim.Suffix); err == nil {
-				if at, known := slices.BinarySearch(s.sites, string(link.Block[:])); !known {
-					s.sites = slices.Insert(s.sites, at, string(link.Block[:]))
-				}
-			}
+		s.link(run[:letters])
+		s.link(run[len(run)-letters:])
+	}
+}
+
+func (s *search) link(label []byte) {
+	if link, err := claim.ParseLink(string(label) + claim.Suffix); err == nil {
+		if at, known := slices.BinarySearch(s.sites, string(link.Block[:])); !known {
+			s.sites = slices.Insert(s.sites, at, string(link.Block[:]))
 		}
 	}
 }

@@ -32,13 +32,20 @@ func isFullName(name string) bool {
 	return (len(words) > 1 || unicode.Is(unicode.Lo, first)) && !slices.ContainsFunc(words, isRole)
 }
 
+func (s *search) memberNames() *people.Names {
+	if s.member == nil {
+		s.member = people.Named(MemberNames()...)
+	}
+	return s.member
+}
+
 // memberIn seeks the member's names in all of a text, wherever they stand.
 func (s *search) memberIn(content *io.SectionReader) {
 	const piece, overlap = 64 << 10, 1 << 10
 	if len(MemberNames()) == 0 {
 		return
 	}
-	names, head := people.Named(MemberNames()...), readAt(content, 0, headSize)
+	names, head := s.memberNames(), readAt(content, 0, headSize)
 	var mark []byte
 	if has(head, 0, "\xff\xfe", "\xfe\xff") {
 		mark = head[:2]
@@ -53,9 +60,41 @@ func (s *search) memberIn(content *io.SectionReader) {
 	}
 }
 
-// memberInName seeks the member's names in a file's path, which readers see.
-func (s *search) memberInName(name string) {
-	s.memberIn(io.NewSectionReader(strings.NewReader(name), 0, int64(len(name))))
+func (s *search) memberInText(text string) {
+	s.memberIn(io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))))
+}
+
+// memberInRemark takes even one word of the member's names for her, in a text that no page shows.
+func (s *search) memberInRemark(text []byte) {
+	if len(MemberNames()) == 0 {
+		return
+	}
+	plain := people.Plain(textOf(text))
+	for _, place := range s.memberNames().PartsIn(plain) {
+		word := plain[place.From:place.To]
+		first, _ := utf8.DecodeRuneInString(word)
+		isOrdinary := labels()[strings.ToLower(word)] || unicode.IsLower(first) && utf8.RuneCountInString(word) < shortestSurname
+		if !isOrdinary && !place.IsAmongSigns(plain) && people.Named(word).In(place.Name) != nil { // and not Pager for Page
+			s.perhaps(place.Name)
+		}
+	}
+}
+
+// shortestSurname is the length from which a word in small letters counts. Shorter names, such as Will or Page, are too often words.
+const shortestSurname = 6
+
+// memberSpelt seeks the very bytes of a name beyond ASCII in each encoding, since nothing marks such a text among other bytes.
+func (s *search) memberSpelt(data []byte) {
+	const shortest = 6 // in bytes. Noise has shorter ones by chance.
+	for _, name := range MemberNames() {
+		for _, form := range slices.Compact([]string{name, strings.ReplaceAll(name, " ", "")}) {
+			for _, e := range slices.Concat(encodings, wideEncodings) {
+				if spelt, err := e.NewEncoder().String(form); err == nil && spelt != form && len(spelt) >= shortest && bytes.Contains(data, []byte(spelt)) {
+					s.author(name)
+				}
+			}
+		}
+	}
 }
 
 // memberAmong seeks the member's names in the runs of text among other bytes, and so in tags that wick does not know.
@@ -64,6 +103,7 @@ func (s *search) memberAmong(data []byte) {
 	if len(MemberNames()) == 0 {
 		return
 	}
+	s.memberSpelt(data)
 	var runs []byte
 	for start, at := 0, 0; at <= len(data); {
 		r, size := utf8.DecodeRune(data[at:])

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"compress/gzip"
-	"encoding/binary"
 	"io"
 	"iter"
 	"path"
@@ -16,11 +15,14 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/andybalholm/brotli"
+
+	"lanternwick.org/wick/internal/access/people"
 	"lanternwick.org/wick/internal/member/naming"
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 10
+const Edition = 11
 
 const (
 	// reach bounds what is read of a file's start and of its end, in the kinds whose metadata lies at one end.
@@ -37,6 +39,10 @@ type Traces struct {
 	Author, Place bool
 	// Perhaps says that no author was found, but there may well be one.
 	Perhaps bool
+	// Former says that the file has its site's address outside the mesh, which is then among the Names.
+	Former bool `json:",omitempty"`
+	// Program says that it is the source of a page that a web server would run.
+	Program bool `json:",omitempty"`
 	// Unread says that nothing was found, but a part could not be examined: it is cut off, damaged, encrypted,
 	// packed in an unknown way or too deeply, or too large.
 	Unread bool
@@ -52,7 +58,7 @@ func (t Traces) Authors() []string {
 }
 
 // OnlyNames reports whether the file gives away its Names and nothing else.
-func (t Traces) OnlyNames() bool { return t.Names != "" && !t.Unnamed && !t.Place }
+func (t Traces) OnlyNames() bool { return t.Names != "" && !t.Unnamed && !t.Place && !t.Program }
 
 // Within reports whether the file gives away nothing but some names, however those are typed.
 func (t Traces) Within(names []string) bool {
@@ -76,9 +82,17 @@ func (t Traces) String() string {
 	if t.Place {
 		told = append(told, "a place")
 	}
-	if t.Author {
+	if t.Program {
+		told = append(told, "a program's source, with any password in it")
+	}
+	switch {
+	case t.Former && (t.Author || t.Perhaps):
+		told = slices.Insert(told, 0, "an author and the site's address outside the mesh"+who)
+	case t.Former:
+		told = slices.Insert(told, 0, "the site's address outside the mesh"+who)
+	case t.Author:
 		told = slices.Insert(told, 0, "an author"+who)
-	} else if t.Perhaps {
+	case t.Perhaps:
 		told = append(told, "perhaps an author"+who)
 	}
 	return strings.Join(told, " and ")
@@ -96,7 +110,7 @@ func Examine(name string, content *io.SectionReader) (Traces, Sites) {
 	s.file(name, content)
 	s.Names, s.Unnamed = strings.Join(s.names, "\n"), len(s.names) > 0 && (s.Unnamed || s.Unread)
 	s.Perhaps = s.Perhaps && !s.Author
-	s.Unread = s.Unread && !s.Author && !s.Place && !s.Perhaps
+	s.Unread = s.Unread && !s.Author && !s.Place && !s.Perhaps && !s.Former && !s.Program
 	return s.Traces, Sites(strings.Join(s.sites, ""))
 }
 
@@ -105,11 +119,12 @@ type search struct {
 	names       []string
 	sites       []string // sorted addresses
 	left, depth int
+	member      *people.Names // once it is needed
 }
 
 func (s *search) file(name string, content *io.SectionReader) {
-	s.memberInName(name)
-	extension, head := strings.ToLower(path.Ext(name)), readAt(content, 0, headSize)
+	s.memberInText(name) // readers see its path
+	extension, head := endingOf(name), readAt(content, 0, headSize)
 	switch format, isPicture := pictureFormat(head); {
 	case isPicture:
 		s.picture(content, format)
@@ -126,9 +141,13 @@ func (s *search) file(name string, content *io.SectionReader) {
 		}
 	case has(head, 0, "BZh") && has(head, 4, "1AY&SY"):
 		s.stream(strings.TrimSuffix(name, ".bz2"), bzip2.NewReader(fromStart(content)))
+	case has(head, 0, "\x28\xb5\x2f\xfd"):
+		s.zstandard(strings.TrimSuffix(name, ".zst"), content)
+	case extension == ".br": // Brotli has no mark
+		s.stream(name[:len(name)-len(extension)], brotli.NewReader(fromStart(content)))
 	case isTar(head):
 		s.tar(fromStart(content))
-	case has(head, 0, unopened...) || has(head, 0, bigTIFF...) || has(head, 60, "BOOKMOBI"):
+	case has(head, 0, unopened...) || has(head, 0, bigTIFF...) || has(head, 0, unwalked...) || has(head, 60, "BOOKMOBI"):
 		s.Unread = true
 		s.ends(content)
 	case has(head, 0, "AT&TFORM"):
@@ -141,20 +160,14 @@ func (s *search) file(name string, content *io.SectionReader) {
 		s.rtf(content)
 	case bytes.Contains(head, []byte("%PDF-")) || extension == ".pdf":
 		s.pdf(content)
+		s.pdfWords(content)
 	case has(head, 0, scannedStarts...) || slices.Contains(scannedEndings, extension):
 		s.ends(content)
 	case !isText(extension, head):
 		s.ends(content)
-		s.unknown(head, content)
+		s.unknown(extension, head, content)
 	}
-	switch {
-	case has(head, 0, "GIF8"):
-		s.gifComments(content)
-	case has(head, 0, "fLaC", "OggS"):
-		s.vorbisTags(readAt(content, 0, reach))
-	case has(head, 0, "RIFF") && len(head) > 8:
-		s.riffTags(io.NewSectionReader(content, 8, min(int64(binary.LittleEndian.Uint32(head[4:])), content.Size()-8)))
-	}
+	s.walkTags(head, content)
 	if !has(head, 0, "PK\x03\x04") && !isTar(head) {
 		s.zipAtEnd(content)
 	}
@@ -164,9 +177,18 @@ func (s *search) file(name string, content *io.SectionReader) {
 	}
 }
 
+// endingOf looks past the ending that generators add to a copy of a page's source, as in essay.rst.txt.
+func endingOf(name string) string {
+	name = strings.ToLower(name)
+	if inner := path.Ext(strings.TrimSuffix(name, ".txt")); commentsBy[inner] != nil || slices.Contains(slices.Concat(markdownEndings, pageEndings, dataEndings), inner) {
+		return inner
+	}
+	return path.Ext(name)
+}
+
 // Files of these kinds are searched as plain bytes even if they start like a text.
 var (
-	scannedStarts  = []string{"fLaC", "OggS", "RIFF", "FORM", "\x1a\x45\xdf\xa3", "GIF8", "8BPS", "FUJIFILM", "%!PS"}
+	scannedStarts  = []string{"fLaC", "OggS", "RIFF", "FORM", "\x1a\x45\xdf\xa3", "GIF8", "8BPS", "%!PS"}
 	scannedEndings = strings.Fields(".mp4 .m4v .m4a .mov .3gp .mp3")
 )
 

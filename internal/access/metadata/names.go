@@ -25,6 +25,7 @@ const (
 	filling = `[^\pL\n]*`
 
 	taskOwner      = `(?:TODO|FIXME|NOTE|XXX) ?\(@?(\pL+)\)`
+	wordInSentence = `(?:^|\PL)\p{Ll}+,? ` + firstName + `(?:['’]s)?(?: \p{Ll}|[.,!?])`
 	nameInSentence = `(?:^|\PL)\p{Ll}+,? ` + firstName + lastNames + `,? \p{Ll}`
 )
 
@@ -35,14 +36,14 @@ var (
 		`(?m)(?:\s--?|[–—~]) ?`+firstName+`(?:`+lastNames+`){0,3}`+filling+`$`, // a signature
 		`(?m)^[ \t*-]*`+firstName+`(?:`+lastNames+`)?[:,] `,                    // who speaks, or is spoken to
 		`\b(?i:ask|asked|tell|thanks?(?: to)?|cc|ping|check with|according to|signed),? `+firstName+`(?:\PL|$)`,
-		taskOwner, nameInSentence,
+		taskOwner, nameInSentence, wordInSentence,
 	)
 	// Comments in code are full of capitalised labels, such as Dark Mode, so a name counts only where it does what people do.
 	nameInCode = anyOf(taskOwner,
 		`(?:^|\PL)`+firstName+lastNames+` (?:likes|liked|wants|wanted|wrote|said|asked|prefers|suggested|made|saw|took)\b`,
 		`\b(?i:ask|asked|thanks(?: to)?|(?:suggested|requested|fixed|designed|coded|built) by|(?:made|written|built|designed) for),? `+firstName+lastNames,
 	)
-	nameInCaption = append(anyOf(nameInSentence), nameInCode...)
+	nameInCaption = append(anyOf(`(?:^|\PL)\p{Ll}+,? `+firstName+`(?:\PL|$)`, `(?:^|\PL)`+firstName+lastNames+`(?:\PL|$)`), nameInCode...)
 	// In prose, comments label nothing, so a full name counts wherever it stands.
 	nameInProse = append(anyOf(`(?:^|\PL)`+firstName+lastNames+`(?:\PL|$)`), nameAlone...)
 )

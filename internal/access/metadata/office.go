@@ -57,12 +57,16 @@ func (s *search) propertiesIn(holder []byte) {
 		if attribute := propertyVal().FindSubmatch(part[2]); attribute != nil {
 			value = attribute[1]
 		}
-		switch text := strings.TrimSpace(html.UnescapeString(string(value))); {
-		case wordless().MatchString(text), harmlessProperty().MatchString(key):
-		case personalProperty().MatchString(key):
-			s.perhaps(text)
-		default:
-			s.perhaps()
-		}
+		s.property(key, html.UnescapeString(string(value)))
+	}
+}
+
+func (s *search) property(key, value string) {
+	switch text := strings.TrimSpace(value); {
+	case wordless().MatchString(text), harmlessProperty().MatchString(key):
+	case personalProperty().MatchString(key):
+		s.perhaps(text)
+	default:
+		s.perhaps()
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"io"
 	"math"
 	"slices"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 const (
@@ -20,11 +22,13 @@ const (
 	mostListed = 8 << 20
 )
 
-// unopened starts the packings that are not read: xz, LZMA, lzip, Zstandard, LZ4, compress, 7z, RAR, CAB and a ZIP in parts.
+// unopened starts the packings that are not read: xz, LZMA, lzip, LZ4, compress, 7z, RAR, CAB, a ZIP in parts,
+// FLIF, Apple's lists, LZO, Snappy, LZFSE, ZPAQ, StuffIt and age.
 var unopened = []string{
 	"\xfd7zXZ\x00", "\x5d\x00\x00\x80\x00", "\x5d\x00\x00\x00\x01", "\x5d\x00\x00\x00\x02", "\x5d\x00\x00\x00\x04",
-	"LZIP\x01", "\x28\xb5\x2f\xfd", "\x04\x22\x4d\x18", "\x1f\x9d\x90",
+	"LZIP\x01", "\x04\x22\x4d\x18", "\x1f\x9d\x90",
 	"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "MSCF\x00\x00\x00\x00", "PK\x07\x08",
+	"FLIF", "bplist00", "\x89LZO\x00", "\xff\x06\x00\x00sNaPpY", "bvx2", "7kSt", "StuffIt", "age-encryption.org/",
 }
 
 // zip reads office documents, e-books and plain archives alike.
@@ -90,7 +94,17 @@ func listsFirst(archive *zip.Reader, head []byte) bool {
 	})
 }
 
-// stream examines the one file that gzip or bzip2 has packed.
+func (s *search) zstandard(name string, content *io.SectionReader) {
+	unpacker, err := zstd.NewReader(fromStart(content), zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(budget))
+	if err != nil {
+		s.Unread = true
+		return
+	}
+	defer unpacker.Close()
+	s.stream(name, unpacker)
+}
+
+// stream examines a packing that has one file.
 func (s *search) stream(name string, unpacker io.Reader) {
 	unpacked := bufio.NewReader(unpacker)
 	head, err := unpacked.Peek(headSize)

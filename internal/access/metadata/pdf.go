@@ -4,7 +4,14 @@ import (
 	"bytes"
 	"compress/zlib"
 	"io"
+	"slices"
 	"strconv"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"lanternwick.org/wick/internal/access/pdftext"
 )
 
 var (
@@ -14,7 +21,10 @@ var (
 	pdfFiles     = lazily(`/U?F\s+(\d+)\s+\d+\s+R\b`)
 	pdfNumber    = lazily(`(\d+)\s+\d+\s+$`)
 	pdfAnyStream = lazily(`\A\s*<<(?s:.*?)>>\s*stream\r?\n`)
-	pdfLength    = lazily(`/Length\s+(\d+)\s*[/>]`)
+	pdfEnd       = lazily(`\A\s+(\d+)\s+%%EOF`)
+	// pdfProperty is one that names a program or a standard.
+	pdfProperty = lazily(`(?i)\A(?:Producer|CreationDate|ModDate|Trapped|PTEX\.Fullbanner|GTS_PDFX\w*|AAPL:Keywords|PXCViewerInfo)\z`)
+	pdfLength   = lazily(`/Length\s+(\d+)\s*[/>]`)
 )
 
 // pdf reads all of it, since a comment or a photograph may lie anywhere.
@@ -46,6 +56,67 @@ func (s *search) pdf(content *io.SectionReader) {
 	}
 	if len(attached) > 0 {
 		s.unmarkedAttachments(content, attached)
+	}
+}
+
+// pdfWords reads what a PDF shows, and each text that its objects have. A file without a stream shows no words.
+func (s *search) pdfWords(content *io.SectionReader) {
+	ends, hasStreams := pdfEnds(content)
+	if !hasStreams || s.spent() {
+		return
+	}
+	var texts bytes.Buffer
+	search := func() {
+		s.shown(texts.String())
+		if found := accountsIn(texts.Bytes(), inSource); found != nil {
+			s.perhaps(found...)
+		}
+		texts.Reset()
+	}
+	err := pdftext.Reader{
+		Page: s.shown,
+		Text: func(key, text string, isProperty bool) {
+			if isProperty && !pdfProperty().MatchString(key) {
+				s.property(key, text)
+			}
+			if texts.WriteString(`"` + text + "\"\n"); texts.Len() > reach {
+				search()
+			}
+		},
+	}.Read(content, ends)
+	search()
+	if s.depth > 0 { // an archive has one budget for all its files
+		s.left -= len(ends) * int(min(content.Size(), budget)) / 2
+	}
+	s.Unread = s.Unread || err != nil
+}
+
+// pdfEnds returns where each saved version of a PDF ends. A file that is arranged for the web begins with a part that ends like one.
+func pdfEnds(content *io.SectionReader) (ends []int64, hasStreams bool) {
+	const endReach = 64
+	for at, data := range windows(content) {
+		hasStreams = hasStreams || bytes.Contains(data, []byte("stream"))
+		for rest := range after(data, "startxref") {
+			found, start := pdfEnd().FindSubmatch(rest[:min(len(rest), endReach)]), len(data)-len(rest)
+			if found != nil && start < reach && string(found[1]) != "0" && len(ends) < maxFinds {
+				ends = append(ends, at+int64(start+len(found[0])))
+			}
+		}
+	}
+	return append(ends[:max(0, len(ends)-1)], content.Size()), hasStreams
+}
+
+// shown searches text in which a space may stand within a word, and whose scripts all run from left to right.
+func (s *search) shown(text string) {
+	text = norm.NFKC.String(text) // which parts ligatures
+	s.links([]byte(text))
+	s.foldedLinks([]byte(text))
+	s.memberInText(text)
+	s.memberInText(strings.ReplaceAll(text, " ", ""))
+	if strings.ContainsFunc(text, func(r rune) bool { return r >= 0x590 && unicode.In(r, unicode.Hebrew, unicode.Arabic) }) {
+		backward := []rune(text)
+		slices.Reverse(backward)
+		s.memberInText(string(backward))
 	}
 }
 

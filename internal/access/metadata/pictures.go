@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bufio"
 	"bytes"
 	"compress/zlib"
 	"encoding/binary"
@@ -9,7 +10,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/bep/imagemeta"
 )
@@ -49,11 +49,13 @@ func (s *search) picture(content *io.SectionReader, format imagemeta.ImageFormat
 		s.pngTexts(content)
 	case imagemeta.JPEG:
 		s.jpegSegments(content)
+		s.jpegTrailer(content)
 	case imagemeta.JXL:
 		for kind := range boxes(content) { // these hold tags, and what else a JPEG had, packed by Brotli
 			s.Unread = s.Unread || kind == "brob" || kind == "jbrd"
 		}
 	case imagemeta.TIFF:
+		s.exif(content)
 		if has(readAt(content, 0, 4), 0, rawStarts...) {
 			start := readAt(content, 0, reach)
 			copy(start, tiffStarts[0])
@@ -62,21 +64,44 @@ func (s *search) picture(content *io.SectionReader, format imagemeta.ImageFormat
 	}
 }
 
-// gifComments takes only text for a comment, since its mark of two bytes also occurs among the pixels.
-func (s *search) gifComments(content *io.SectionReader) {
-	for _, data := range windows(content) {
-		for rest := range after(data, "\x21\xfe") {
-			if len(rest) == 0 {
-				continue
+// gifBlocks walks a GIF's extensions. Each is a chain of pieces, as its pixels are.
+func (s *search) gifBlocks(content *io.SectionReader) {
+	const headerSize, flagsAt, picture, extension, comment, program = 13, 10, 0x2c, 0x21, 0xfe, 0xff
+	blocks := bufio.NewReader(fromStart(content))
+	take := func(size int) []byte {
+		taken := make([]byte, size)
+		_, _ = io.ReadFull(blocks, taken) // zeros end every chain
+		return taken
+	}
+	skipColours := func(flags byte) { take(int(flags>>7) * 3 << (flags&7 + 1)) }
+	chain := func(isKept bool) (data []byte) {
+		for size, err := blocks.ReadByte(); size > 0 && err == nil; size, err = blocks.ReadByte() {
+			if isKept && len(data) < reach {
+				data = append(data, take(int(size))...)
+			} else {
+				_, _ = blocks.Discard(int(size)) // the next read fails too
 			}
-			if text := rest[1:min(len(rest), 1+int(rest[0]))]; len(text) >= shortestComment && utf8.Valid(text) {
-				s.comment(text)
+		}
+		return data
+	}
+	skipColours(take(headerSize)[flagsAt])
+	for {
+		switch take(1)[0] {
+		case picture:
+			skipColours(take(9)[8])
+			take(1)
+			chain(false)
+		case extension:
+			if kind, data := take(1)[0], chain(true); kind == comment {
+				s.remark(data)
+			} else if kind == program && !has(data, 0, "NETSCAPE", "ANIMEXTS", "XMP Data", "ICCRGBG1", "ImageMagick", "MGK8BIM", "MGKIPTC") {
+				s.Unread = true
 			}
+		default:
+			return
 		}
 	}
 }
-
-const shortestComment = len("by: Ada")
 
 // jpegTags start the segments that are read, or hold only colours and measures.
 var jpegTags = []string{"JFIF", "JFXX", "Exif", "http://ns.adobe.com/", "ICC_PROFILE", "MPF", "Photoshop 3.0", "Adobe"}
@@ -92,7 +117,7 @@ func (s *search) jpegSegments(content *io.SectionReader) {
 		size := max(int64(binary.BigEndian.Uint16(header[2:]))-2, 0)
 		if header[1] == comment {
 			if text := readAt(content, at+4, size); !has(text, 0, "CREATOR: gd-jpeg") { // which is a program
-				s.comment(text)
+				s.remark(text)
 			}
 		} else if header[1]&0xf0 == 0xe0 && !has(readAt(content, at+4, 32), 0, jpegTags...) { // a program's own
 			s.Unread = s.Unread || hasWords(readAt(content, at+4, size))
@@ -102,7 +127,17 @@ func (s *search) jpegSegments(content *io.SectionReader) {
 	}
 }
 
+// jpegTrailer reads what programs append to a picture.
+func (s *search) jpegTrailer(content *io.SectionReader) {
+	const afcpSize = 12
+	end := readAt(content, max(0, content.Size()-reach), reach)
+	if at := bytes.LastIndex(end, []byte("\xff\xd9")); at >= 0 {
+		s.Unread = s.Unread || hasWords(end[at:]) || has(end, max(0, len(end)-afcpSize), "AXS!", "AXS*") // which end IPTC's tags
+	}
+}
+
 func (s *search) tags(content io.ReadSeeker, format imagemeta.ImageFormat) {
+	model := ""
 	_, _ = imagemeta.Decode(imagemeta.Options{
 		R: content, ImageFormat: format, Sources: imagemeta.EXIF | imagemeta.IPTC | imagemeta.XMP,
 		ShouldHandleTag: func(imagemeta.TagInfo) bool { return true },
@@ -115,10 +150,23 @@ func (s *search) tags(content io.ReadSeeker, format imagemeta.ImageFormat) {
 				} else if isSet(tag) {
 					s.author(fmt.Sprint(tag.Value))
 				}
-			case "usercomment", "xpcomment", "imagedescription", "caption-abstract", "description", "specialinstructions", "hostcomputer":
+			case "usercomment", "xpcomment", "imagedescription", "caption-abstract", "description", "specialinstructions",
+				"objectname", "headline", "xptitle", "xpsubject", "documentname", "pagename":
 				s.remark(fmt.Append(nil, tag.Value))
+			case "model":
+				model = fmt.Sprint(tag.Value)
+			case "hostcomputer": // a phone gives its model
+				if host := fmt.Sprint(tag.Value); host != model {
+					s.remark([]byte(host))
+				}
+			case "keywords", "xpkeywords":
+				s.keywords(fmt.Append(nil, tag.Value))
 			case "gpslatitude", "gpslongitude", "gpsdestlatitude", "city", "sub-location", "location":
 				s.Place = s.Place || isSet(tag)
+			default:
+				if tag.Source == imagemeta.IPTC && !harmlessIPTC().MatchString(tag.Tag) {
+					s.property(tag.Tag, strings.Trim(fmt.Sprint(tag.Value), "[]"))
+				}
 			}
 			return nil
 		},
@@ -133,8 +181,9 @@ func isSet(tag imagemeta.TagInfo) bool {
 
 var (
 	// iptcStarts are the marks of IPTC's tags in Photoshop's resources and in JPEG 2000.
-	iptcStarts = []string{"8BIM\x04\x04", "\x33\xc7\xa4\xd2\xb8\x1d\x47\x23\xa0\xba\xf1\xa3\xe0\x97\xad\x38"}
-	iptc       = patterns{anyOf(`\x1c\x02[\x50\x6e\x74\x76\x7a]\x00[^\x00][^\x00 ]`), anyOf(`\x1c\x02[\x5a\x5c]\x00[^\x00][^\x00 ]`)}
+	iptcStarts   = []string{"8BIM\x04\x04", "\x33\xc7\xa4\xd2\xb8\x1d\x47\x23\xa0\xba\xf1\xa3\xe0\x97\xad\x38"}
+	harmlessIPTC = lazily(`(?i)Version|CharacterSet|Date|Time|Urgency|Category|OriginatingProgram|Prefs`)
+	iptc         = patterns{anyOf(`\x1c\x02[\x50\x6e\x74\x76\x7a]\x00[^\x00][^\x00 ]`), anyOf(`\x1c\x02[\x5a\x5c]\x00[^\x00][^\x00 ]`)}
 )
 
 // embeddedTags reads the Exif and IPTC tags that lie as they are in a file of any kind, such as a PDF.
@@ -148,6 +197,7 @@ func (s *search) embeddedTags(data []byte) {
 			if (named || has(rest, 0, "\x08\x00\x00\x00", "\x00\x00\x00\x08")) && !s.spent() {
 				s.left -= tagsSize
 				s.tags(bytes.NewReader(data[at:]), imagemeta.TIFF)
+				s.exif(io.NewSectionReader(bytes.NewReader(data[at:]), 0, int64(len(data)-at)))
 			}
 		}
 	}
@@ -164,6 +214,9 @@ func (s *search) embeddedTags(data []byte) {
 // pngChunks are those that are read, or hold only pixels, colours and measures.
 var pngChunks = strings.Fields(`tEXt zTXt iTXt eXIf IHDR PLTE IDAT tRNS cHRM gAMA iCCP sBIT sRGB cICP mDCV cLLI bKGD hIST pHYs sPLT tIME acTL fcTL fdAT
 	oFFs sCAL sTER vpAg caNv orNT iDOT CgBI npTc`)
+
+// pngKeywords are those of texts that name a program, or have tags that scan reads.
+var pngKeywords = lazily(`(?i)\A(?:Software|Creation Time|XML:com\.adobe\.xmp|Raw profile type \w+|(?:date|exif|icc|png|jpeg|tiff|xmp\w*):.*|Thumb::.*)\z`)
 
 // pngTexts reads the chunks of text, which may be packed, and may follow the pixels.
 func (s *search) pngTexts(content *io.SectionReader) {
@@ -188,6 +241,13 @@ func (s *search) pngTexts(content *io.SectionReader) {
 			}
 			s.fields(fmt.Appendf(nil, "%s: %.*s", keyword, 2*MaxName, bytes.ReplaceAll(text[:min(len(text), headSize)], []byte("\n"), []byte("\n "))))
 			s.scan(text)
+			if found := accountsIn(text[:min(len(text), valueReach)], inSource); found != nil {
+				s.perhaps(found...)
+			}
+			if !pngKeywords().Match(keyword) {
+				s.remark(text[:min(len(text), valueReach)])
+				s.Unread = s.Unread || !isCaption().Match(keyword) && !wordless().Match(text) && !harmlessProperty().Match(keyword)
+			}
 		}
 		s.Unread = s.Unread || !slices.Contains(pngChunks, kind)
 		at += size + 12

@@ -10,7 +10,13 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/html"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/japanese"
+	"golang.org/x/text/encoding/korean"
+	"golang.org/x/text/encoding/simplifiedchinese"
+	"golang.org/x/text/encoding/traditionalchinese"
+	"golang.org/x/text/encoding/unicode"
 )
 
 var (
@@ -19,9 +25,17 @@ var (
 	// rtfMark is a character with its stand-in, a byte, a control word, or a group's end.
 	rtfMark = lazily(`\A(?:\\u-?\d+ ?(?:\\'[\dA-Fa-f]{2}|\?)?|\\'[\dA-Fa-f]{2}|\\[a-z]+-?\d* ?|[{}\r\n])`)
 
-	// codePages are those of Windows for the scripts of Europe. A text does not say which is its own.
-	codePages = []*charmap.Charmap{charmap.Windows1252, charmap.Windows1250, charmap.Windows1251, charmap.Windows1253, charmap.Windows1254}
+	// encodings are those that were usual before Unicode. A text need not say which is its own.
+	encodings = []encoding.Encoding{
+		charmap.Windows1252, charmap.Windows1250, charmap.Windows1251, charmap.Windows1253, charmap.Windows1254, charmap.Windows1255, charmap.Windows1256,
+		charmap.Windows1257, charmap.Windows1258, charmap.ISO8859_2, plainPage{charmap.KOI8U}, charmap.Macintosh, plainPage{charmap.CodePage866}, plainPage{charmap.Windows874},
+		japanese.ShiftJIS, japanese.EUCJP, japanese.ISO2022JP, simplifiedchinese.GB18030, traditionalchinese.Big5, korean.EUCKR,
+	}
+	wideEncodings = []encoding.Encoding{unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)}
 )
+
+// A plainPage is never mixed with UTF-8, for which its pairs of letters would often pass.
+type plainPage struct{ encoding.Encoding }
 
 // readings yields the words that a piece of a text may stand for: without its escapes, in each likely encoding, and with and without its tags.
 func readings(piece []byte, isRTF bool) iter.Seq[string] {
@@ -67,27 +81,37 @@ func betweenTags(page []byte) (texts [][]byte) {
 	return texts
 }
 
-// decodings reads the bytes that are not UTF-8 in each code page. It bears with a character that is cut off at either end.
+// decodings reads a text that is not UTF-8 in each of encodings. It bears with a character that is cut off at either end.
 func decodings(text []byte) [][]byte {
 	all := [][]byte{text}
 	if len(text) > headSize {
 		text = bytes.TrimFunc(text, func(r rune) bool { return r == utf8.RuneError })
 	}
-	if utf8.Valid(text) {
+	if utf8.Valid(text) && !bytes.Contains(text, []byte("\x1b$")) { // which starts Japanese in seven bits
 		return all
 	}
-	for _, page := range codePages {
-		decoded := make([]byte, 0, len(text))
-		for rest := text; len(rest) > 0; {
-			r, size := utf8.DecodeRune(rest)
-			if size == 1 {
-				r = page.DecodeByte(rest[0])
-			}
-			decoded, rest = utf8.AppendRune(decoded, r), rest[size:]
+	for _, e := range encodings {
+		if page, isPage := e.(*charmap.Charmap); isPage {
+			all = append(all, mendedBy(page, text))
+		} else {
+			decoded, _ := e.NewDecoder().Bytes(all[0]) // it replaces what it cannot read
+			all = append(all, decoded)
 		}
-		all = append(all, decoded)
 	}
 	return all
+}
+
+// mendedBy keeps what is UTF-8, since one text may have both.
+func mendedBy(page *charmap.Charmap, text []byte) []byte {
+	decoded := make([]byte, 0, len(text))
+	for len(text) > 0 {
+		r, size := utf8.DecodeRune(text)
+		if size == 1 {
+			r = page.DecodeByte(text[0])
+		}
+		decoded, text = utf8.AppendRune(decoded, r), text[size:]
+	}
+	return decoded
 }
 
 func unescape(mark []byte) []byte {

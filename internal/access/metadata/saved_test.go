@@ -15,8 +15,10 @@ import (
 )
 
 // saved returns the files that testdata/make.sh had real programs save.
-func saved(t *testing.T) map[string]string {
-	packed, err := os.ReadFile("testdata/saved.tar.gz")
+func saved(t *testing.T) map[string]string { return filesIn(t, "testdata/saved.tar.gz", 150) }
+
+func filesIn(t *testing.T, path string, fewest int) map[string]string {
+	packed, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +32,7 @@ func saved(t *testing.T) map[string]string {
 			files[header.Name] = string(content)
 		}
 	}
-	if len(files) < 150 {
+	if len(files) < fewest {
 		t.Fatalf("there are only %d files", len(files))
 	}
 	return files

@@ -28,13 +28,15 @@ var (
 	// dataEndings are those of files that have only keys and values.
 	dataEndings = strings.Fields(".json .webmanifest .ipynb .toml .yaml .yml .cff .ini .cfg .ics .vcf")
 
-	// licence marks a library. Its comments name its makers, whom every site that uses it would have to allow.
-	licence = lazily(`(?i)/[*/]!|@preserve|licen[sc]e|\bMIT\b|\bBSD\b|\bL?GPL`)
+	// A licence together with a sign of being released marks a library. Its comments name its makers, whom every site that uses it would have to allow.
+	released = lazily(`(?i)/[*/]!|@preserve|[@:]license|\bv?\d+\.\d+\.\d|\bversion:? \d|github\.com/`)
+	licence  = lazily(`(?i)/[*/]!|@preserve|licen[sc]e|\bMIT\b|\bBSD\b|\bL?GPL`)
 
-	// markupAuthors match a line that has a mark, and have the name as their first group. They are for TeX, Texinfo, Muse, roff and Typst.
+	// markupAuthors match a line that has a mark, and have the name as their first group. They are for TeX, Texinfo, Muse, reStructuredText, roff and Typst.
 	markupAuthors = []mark{
 		{"author", lazily(`\\author\s*(?:\[[^\]]*\])?\{\s*([^}\s].*)|\A[ \t]*(?:pdf)?author=\{([^}\s].*)|\A[@#]author[ \t]+(\S.*)|#set document\([^)]*\bauthor: *\(?"([^"].*)`)},
 		{`\signature`, lazily(`\\signature\{\s*([^}\s].*)`)},
+		{"author::", lazily(`\A[ \t]*\.\. (?:section|module|code)author:: *(\S.*)`)},
 		{"AU", lazily(`\A\.(?:AU|S[Hh] "?AUTHORS?"?)[ \t]*\r?\n([^.\s].*)|\A\.(?:AU|AUTHOR) +"?([^"\s].*)`)},
 		{"/Author", lazily(`\A\.pdfinfo /Author "([^"].*)`)},
 	}
@@ -64,7 +66,10 @@ func (s *search) source(extension string, text []byte) {
 		s.data(text)
 	}
 	kinds := commentsBy[extension]
-	if kinds == nil && !slices.Contains(dataEndings, extension) || licence().Match(text[:min(len(text), 2*headSize)]) && !isMarkup(extension) {
+	isLibrary := func(start []byte) bool {
+		return !isMarkup(extension) && licence().Match(start) && released().Match(start)
+	}
+	if kinds == nil && !slices.Contains(dataEndings, extension) || isLibrary(text[:min(len(text), 2*headSize)]) {
 		return
 	}
 	if found := accountsIn(text, inSource); found != nil {
@@ -73,7 +78,8 @@ func (s *search) source(extension string, text []byte) {
 	names := namer{text: text}
 	for _, kind := range kinds {
 		for _, comment := range kind().FindAllSubmatch(text, maxFinds) {
-			if !licence().Match(comment[0]) || isMarkup(extension) {
+			if !isLibrary(comment[0]) {
+				s.memberInRemark(comment[1])
 				s.authors(codeFields, comment[1], fieldNames)
 				s.authors(codeRemarks, comment[1], remarkNames)
 				names.in(comment[1], nameInCode, s.perhaps)

@@ -24,6 +24,34 @@ var (
 		`com\.apple\.quicktime\.(?:make|model|software|creationdate|title|author|artist|location\..*))\z`)
 )
 
+// unwalked start the sound, films and drawings whose tags are not walked: FLV, RealMedia and Fujifilm's raw pictures.
+var unwalked = []string{"FLV\x01", ".RMF\x00", ".ra\xfd", "FUJIFILM"}
+
+// walkTags walks the tags of the formats that it knows by their first bytes.
+func (s *search) walkTags(head []byte, content *io.SectionReader) {
+	switch {
+	case has(head, 0, "GIF8"):
+		s.gifBlocks(content)
+	case has(head, 0, "fLaC", "OggS"):
+		s.vorbisTags(readAt(content, 0, reach))
+	case has(head, 0, "RIFF") && len(head) > 8:
+		s.riffTags(io.NewSectionReader(content, 8, min(int64(binary.LittleEndian.Uint32(head[4:])), content.Size()-8)))
+	case has(head, 0, "\x1a\x45\xdf\xa3"):
+		s.matroska(content, 0)
+	case has(head, 0, "FORM") && has(head, 8, "AIFF", "AIFC"):
+		s.aiffChunks(content)
+	case has(head, 0, "caff\x00"):
+		s.cafChunks(content)
+	case has(head, 0, asfHeader):
+		s.asfObjects(content)
+	case has(head, 4, "jP  \r\n"):
+		s.jpeg2000Boxes(content)
+	case has(head, 0, "8BPS\x00"):
+		s.photoshopLayers(content)
+	}
+	s.tagsAtEnd(content)
+}
+
 // id3Tags walks the frames of versions 2 to 4. The tag begins with its header.
 func (s *search) id3Tags(tag *io.SectionReader) {
 	const headerSize, rearranged = 10, 0xc0 // the flags for stuffed bytes and for a longer header
@@ -56,12 +84,13 @@ func (s *search) id3Tags(tag *io.SectionReader) {
 // vorbisTags walks the comments of FLAC, Vorbis or Opus. Those that go on in another page of Ogg look damaged.
 func (s *search) vorbisTags(start []byte) {
 	var block []byte
-	const flacComments, lastBlock, blockHeader = 4, 0x80, 4
+	const flacProgram, flacComments, lastBlock, blockHeader = 2, 4, 0x80, 4
 	for rest, isFLAC := bytes.CutPrefix(start, []byte("fLaC")); isFLAC && len(rest) >= blockHeader; {
 		size := int(binary.BigEndian.Uint32(rest) & 0xffffff)
 		if rest[0]&^lastBlock == flacComments {
 			block = rest[blockHeader:]
 		}
+		s.Unread = s.Unread || rest[0]&^lastBlock == flacProgram || rest[0]&lastBlock == 0 && len(start) == reach && blockHeader+size >= len(rest)
 		isFLAC, rest = rest[0]&lastBlock == 0, rest[min(len(rest), blockHeader+size):]
 	}
 	for _, mark := range []string{"\x03vorbis", "OpusTags"} {
@@ -69,6 +98,7 @@ func (s *search) vorbisTags(start []byte) {
 			block = rest
 		}
 	}
+	s.Unread = s.Unread || has(start, 0, "OggS") && bytes.Contains(start[:min(len(start), headSize)], []byte("\x80theora")) // a film has further comments
 	next := func() (text []byte) {
 		if len(block) < 4 || int64(binary.LittleEndian.Uint32(block)) > int64(len(block)-4) {
 			s.Unread = true
@@ -79,6 +109,7 @@ func (s *search) vorbisTags(start []byte) {
 		return text
 	}
 	if block == nil {
+		s.Unread = s.Unread || has(start, 0, "OggS") // it has another coding
 		return
 	} else if next(); len(block) < 4 { // the program's name
 		return
@@ -120,7 +151,7 @@ func (s *search) riffTags(list *io.SectionReader) {
 
 // mp4Tags walks the boxes that lead to tags, and then those. A tag whose name is a number has its key in the box "keys".
 func (s *search) mp4Tags(box *io.SectionReader, depth int, amongTags bool) {
-	const deepest = 6
+	const trackDepth, deepest = 3, 6
 	for kind, inner := range boxes(box) {
 		if s.left -= headSize; s.spent() || depth > deepest {
 			s.Unread = true
@@ -128,7 +159,11 @@ func (s *search) mp4Tags(box *io.SectionReader, depth int, amongTags bool) {
 		}
 		content := func(from int64) *io.SectionReader { return io.NewSectionReader(inner, from, max(0, inner.Size()-from)) }
 		switch kind {
-		case "moov", "trak":
+		case "hdlr": // a track of tags, such as a camera's record of its way
+			s.Unread = s.Unread || depth == trackDepth && has(readAt(inner, 16, 4), 0, "meta", "camm")
+		case "uuid":
+			s.Unread = s.Unread || !has(readAt(inner, 8, 4), 0, xmpBox) && hasWords(readAt(inner, 8, reach))
+		case "moov", "trak", "mdia":
 			s.mp4Tags(content(8), depth+1, false)
 		case "udta", "ilst":
 			s.mp4Tags(content(8), depth+1, true)

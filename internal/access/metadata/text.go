@@ -116,6 +116,10 @@ func (s *search) text(name, extension string, head []byte, content *io.SectionRe
 	if !bytes.Contains(text, []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
 	}
+	s.program(name, extension, text)
+	if !markdown {
+		s.formerAddresses(name, text)
+	}
 	matter, rest := FrontMatter(text)
 	s.fields(matter)
 	if isAllFields(name, extension, head) {
@@ -162,7 +166,7 @@ func (s *search) text(name, extension string, head []byte, content *io.SectionRe
 		}
 	}
 	if markdown || page {
-		s.metaTags(rest)
+		s.metaTags(rest, markdown)
 		s.accounts(rest, markdown)
 		s.properties(rest)
 		s.encodedFiles(rest)
@@ -193,6 +197,7 @@ func (s *search) encodedFiles(page []byte) {
 func (s *search) comment(text []byte) {
 	s.fields(text)
 	s.match(remarks, text, remarkNames)
+	s.memberInRemark(text)
 }
 
 func (s *search) fields(text []byte) {
@@ -201,20 +206,24 @@ func (s *search) fields(text []byte) {
 	}
 }
 
-func (s *search) metaTags(page []byte) {
+func (s *search) metaTags(page []byte, markdown bool) {
 	for tokens := html.NewTokenizer(bytes.NewReader(page)); tokens.Next() != html.ErrorToken; {
 		tag, more := tokens.TagName()
-		var name, value string
-		for more = more && string(tag) == "meta"; more; {
+		if !more || !slices.Contains([]string{"meta", "link", "atom:link", "base"}, string(tag)) {
+			continue
+		}
+		name, attributes := "", map[string]string{}
+		for more {
 			var key, text []byte
-			switch key, text, more = tokens.TagAttr(); string(key) {
-			case "name", "property", "itemprop", "http-equiv":
+			key, text, more = tokens.TagAttr()
+			if attributes[string(key)] = string(text); slices.Contains([]string{"name", "property", "itemprop", "http-equiv"}, string(key)) {
 				name = string(text)
-			case "content":
-				value = string(text)
 			}
 		}
-		if value != "" {
+		if !markdown {
+			s.formerInTag(string(tag), attributes)
+		}
+		if value := attributes["content"]; value != "" && string(tag) == "meta" {
 			s.fields(fmt.Appendf(nil, "%s: %.*q", name, 2*MaxName, strings.ReplaceAll(strings.Join(strings.Fields(value), " "), ":", " ")))
 		}
 	}

@@ -53,7 +53,7 @@ type AllowedFile struct {
 	Size  int64 `json:"size"`
 	Sum   Key   `json:"sha256"`
 	// Inherited says that the member has not agreed, but that a release which held nothing back has served it.
-	// Only releases 0.3.0 to 0.4.0 set it.
+	// Only releases 0.3.0 to 0.4.0 set it. Such a file is not allowed.
 	Inherited bool `json:"inherited,omitempty"`
 }
 
@@ -119,17 +119,17 @@ func (a *Agreement) Add(files ...AllowedFile) {
 }
 
 // Find looks for a file by its place and size, and by asking whether it has a sum, which may take reading it.
-func (a *Agreement) Find(place string, size int64, is func(Key) bool) (allowed, inherited bool) {
+func (a *Agreement) Find(place string, size int64, is func(Key) bool) bool {
 	if slices.ContainsFunc(a.Always, func(p Path) bool { return p.Covers(place) }) {
-		return true, false
+		return true
 	}
 	at, _ := slices.BinarySearchFunc(a.Files, size, func(f AllowedFile, size int64) int { return cmp.Compare(f.Size, size) })
 	for ; at < len(a.Files) && a.Files[at].Size == size; at++ {
-		if is(a.Files[at].Sum) {
-			return true, a.Files[at].Inherited
+		if !a.Files[at].Inherited && is(a.Files[at].Sum) {
+			return true
 		}
 	}
-	return false, false
+	return false
 }
 
 // Folders returns the folders and files that blocks which are held publish.

@@ -18,7 +18,7 @@ func FuzzAllowed(f *testing.F) {
 			return
 		}
 		agreed := allowed.In("/essays")
-		if found, _ := agreed.Find("c", 3, func(Key) bool { return false }); found && agreed.Always == nil {
+		if found := agreed.Find("c", 3, func(Key) bool { return false }); found && agreed.Always == nil {
 			t.Errorf("%q allows a file with another sum", data)
 		}
 	})

@@ -63,13 +63,13 @@ func (d *Daemon) survey(s *service) func(context.Context) control.Telling {
 		go func() {
 			_ = s.files.Glance(s.published) // the service's check tells what is wrong
 			survey, _ := s.files.Survey(nil)
-			heldBack, inherited := survey.Unagreed(allowed.In(s.Folder))
+			heldBack := survey.HeldBack()
 			v.Lock()
 			defer v.Unlock()
 			linking := survey.LeftOut[folder.ErrOwnLink]
 			v.found = control.Telling{
-				HeldBack: tellingFiles(heldBack), Inherited: tellingFiles(inherited),
-				OwnLink: control.TellingFiles{Count: len(linking), Names: linking[:min(len(linking), mostTelling)]},
+				HeldBack: tellingFiles(heldBack),
+				OwnLink:  control.TellingFiles{Count: len(linking), Names: linking[:min(len(linking), mostTelling)]},
 			}
 			v.heldBack = map[string]bool{}
 			for _, file := range heldBack {
