@@ -78,7 +78,7 @@ func (t *Sets) makeWay() time.Duration {
 		return due
 	}
 	free := slices.ContainsFunc(t.census.Pool(), func(d route.Door) bool { return t.free(d.Address) })
-	if barred && (!free || t.handicap == lastHandicap) && t.giveUpEntry() {
+	if lastResort := barred && (!free || t.handicap == lastHandicap); lastResort && t.census.OnlineFor(0) && t.giveUpEntry() {
 		return now + drawGap
 	}
 	if t.handicap < lastHandicap {

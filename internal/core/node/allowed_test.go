@@ -318,3 +318,25 @@ func TestTwoFriendsWhoAllowOnlyEachOtherBothServe(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOwnerThatRestartsAsItsUsualFirstHopDiesAnswersInTime(t *testing.T) {
+	long.Test(t)
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSlowFriend(t, seed, 500)
+			s.ben.ByteTime = 16 * time.Microsecond
+			block := s.owner.Claim(2)
+			s.owner.Kill()
+			s.ada.Kill()
+			s.Run(time.Duration(seed) * 3 * time.Second)
+			s.owner.Start()
+			allowOnly(s.owner, s.ada, s.ben)
+			*s.barredHeard = 0
+			s.Routers[20].Fetch(block, 50).From(s.owner, promised)
+			if *s.barredHeard > 25<<10 {
+				t.Errorf("the friend who is not allowed got %d bytes", *s.barredHeard)
+			}
+		})
+	}
+}
