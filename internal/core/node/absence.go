@@ -36,6 +36,16 @@ func (n *Node) checkRejoined() {
 	}
 }
 
+// MayHaveStood says that the wall clock has gained so much on the node's. It may only have been set, but the router catches up all the same.
+// A pause below leastLeap is too short to matter to a friend who was off, so none is awaited.
+func (n *Node) MayHaveStood(length time.Duration) {
+	if length < leastLeap && n.directory.CaughtUp() {
+		n.directory.Rejoin()
+	} else {
+		n.directory.Resync()
+	}
+}
+
 // A lead has a friend's last word on the time, by which the next is judged.
 type lead struct {
 	last    witness.Telling

@@ -21,7 +21,7 @@ func (e *Engine) noticeSleep() time.Duration {
 	slept := time.Duration(clock.UnixNano()-e.started.UnixNano()) - now
 	if slept > e.slept+time.Second {
 		e.wokeAt = now
-		e.node.Directory().Resync()
+		e.node.MayHaveStood(slept - e.slept)
 	}
 	if (slept - e.slept).Abs() > time.Second {
 		lead := uptime() - now
