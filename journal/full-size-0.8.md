@@ -43,7 +43,7 @@ The build of run 1 and the split sent streams of claims by name, which was [take
 - **Run 1's is the machines'.** Nineteen were saturated at some moment, and routers gave up 226 working links, 214 of them after 170 s. Over half of the slowest 1% of pages were two busy sites'.
 - **Run 2's is one site's.** The second busiest had 1,203 of the slowest 1,634 pages and all 24 failures. The report puts them at one link of 10 Mbit/s, of which that site's pages alone need 7.
 - **The big owner drew a first hop of 10 Mbit/s,** and its pages need 16. It finished 12 to 13 a second even before its outage, and 0.7.0's draw had finished 23. So the two counts say little about the code.
-  Such a line could carry about 17. We did not find out whether others' pages took the rest, or whether the new bound on unbegun pages did.
+  Such a line could carry about 17. In [a simulation](bugs/big-owner-fails-pages.md), its own answers took the rest by crossing that router twice, and the bound on unbegun pages took nothing.
 - **In the split,** three sites had 302 of the 314 failures, and 237 were asked for in the 15 s after the heal, when all that had waited came at once.
 
 ## Where the time goes
