@@ -50,11 +50,13 @@ func (n *Node) MayHaveStood(length time.Duration) {
 type lead struct {
 	last    witness.Telling
 	leaptAt time.Duration // when it last made the router catch up
+	awaited bool          // its tunnel has come up, and has brought no word since
 }
 
-// checkLeap takes a friend's word on the time. A friend sends one first whenever its tunnel comes up.
+// checkLeap takes a friend's word on the time. A friend sends one first whenever its tunnel comes up, or else once its witnesses have answered.
 func (n *Node) checkLeap(l *lead, heard witness.Telling) {
 	now := n.loop.Now()
+	l.awaited = false
 	leap, age, known := heard.AheadOf(l.last)
 	if known && leap > leastLeap+age/driftParts && n.directory.CaughtUp() && (l.leaptAt == 0 || now-l.leaptAt >= leapsEvery) {
 		l.leaptAt = now
@@ -66,10 +68,10 @@ func (n *Node) checkLeap(l *lead, heard witness.Telling) {
 	}
 }
 
-// forgetLeads follows a catch-up, which has made up for any pause that a friend who is down would yet show.
+// forgetLeads follows a catch-up, which has made up for any pause that a friend would yet show: one who is down, or has yet to tell the time.
 func (n *Node) forgetLeads() {
 	for i := range n.friends {
-		if f := &n.friends[i]; !f.up {
+		if f := &n.friends[i]; !f.up || f.lead.awaited {
 			f.lead.last = witness.Telling{}
 		}
 	}

@@ -60,3 +60,20 @@ func TestAClockThatIsSetDuringAStartShortensNoWait(t *testing.T) {
 		t.Error("it has not waited for the friend who is off")
 	}
 }
+
+// One of its friends is off. Another has no other friend, so it catches up too, and tells the time only afterwards.
+func TestARouterThatWakesCatchesUpOnlyOnce(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	m, others := withOutsiders(t, 10, 1, 1)
+	laptop := m.Routers[0]
+	join(laptop, others[0])
+	m.Start().Routers[1].Kill()
+	m.Run(time.Minute)
+	laptop.Freeze(15 * time.Second)
+	stepClock(laptop, 15*time.Second)
+	m.Must("it catches up", promised, laptop.Node.CaughtUp)
+	if m.Until(time.Minute, func() bool { return !laptop.Node.CaughtUp() }) {
+		t.Error("it has begun to catch up again")
+	}
+}
