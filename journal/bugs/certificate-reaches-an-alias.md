@@ -10,7 +10,7 @@ With a fix for saved pages in place, a public site could make Chromium ask an un
 
 **Fix.** That rule is gone.
 
-**Cost.** [Saved pages lack their pictures](saved-page-lacks-its-pictures.md) again.
+**Cost.** [Saved pages lacked their pictures](saved-page-lacks-its-pictures.md) again, until another way was found.
 
 **Tried and failed.** Nothing else was built.
 

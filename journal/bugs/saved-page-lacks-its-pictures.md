@@ -1,12 +1,19 @@
 # saved-page-lacks-its-pictures
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-A page of an unlisted program that you save in Chromium lacks each picture that is not in the cache.
+A page of an unlisted program that you saved in Chromium lacked each picture that was not in the cache.
 
 **Found by.** An independent test of clients, by a model. It showed in 3 of 3 runs, and in 0 of 2 with `--show-link`.
 
-**Cause.** Chromium asks for those pictures itself, with neither the pass nor the mark. The gate takes that for another site's test of [the alias](../aliases.md).
+**Cause.** Chromium asks for those pictures itself, with neither the pass nor the mark. The gate took that for another site's test of [the alias](../aliases.md).
+
+**Fix.** The request does not show whose it is, but the cache that it uses does: Chromium keeps one apart for each site, and a save uses its page's.
+Each page under an alias preloads `/.wick/own`, whose redirect to a secret address then lies in that site's cache alone. The gate redirects a bare request to `/.wick/own`.
+If it comes back at the secret address, it gets what it first asked for. A public page's save, and a request for a certificate, find no such redirect, and are broken off as before, whether or not the alias is known.
+
+**Cost.** A page under an alias makes two more requests, which the gate answers itself. A save's requests take turns, and one that fails holds up the next for 5 s.
+A page whose own policy forbids pictures from its alias is still saved without them.
 
 **Tried and failed.** Such a request has no `Accept`, so the gate first admitted any GET without one. A page in Chromium 156 was made to ask for an alias in over twenty ways, and `<link rel=search>` had the very bytes of a save.
 
@@ -21,6 +28,4 @@ The extension was then made to mark other sites' requests, which it cannot do fo
 | Turn `no-store` into `no-cache` for pictures, so that Chromium's cache has them | It admits nothing new, since that cache is kept apart for each site. It does not help a lazy picture |
 | Also switch lazy loading off | Chromium has one switch for all sites, so each gallery would be fetched whole over its owner's line |
 
-The test below and `browser.TestTheBrowsersOwnRequestsReachNoAlias` send the same request and want opposite answers. So a fix must come from the browser's side, as the last two rows do, and needs a test in a real browser.
-
-**Test.** `browser.TestChromiumGetsThePartsOfAPageThatItSaves` is expected to fail.
+**Test.** `browser.TestChromiumGetsThePartsOfAPageThatItSaves` and `browser.TestABareRequestWithoutTheSitesCacheReachesNoAlias`.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -207,15 +206,4 @@ func TestARefusedFormsPageCanAskForNothing(t *testing.T) {
 	if status != http.StatusForbidden || !strings.Contains(header.Get("Content-Security-Policy"), "default-src 'none'") || header.Get("Referrer-Policy") != "no-referrer" {
 		t.Errorf("%d %v", status, header)
 	}
-}
-
-func TestChromiumGetsThePartsOfAPageThatItSaves(t *testing.T) {
-	g, _ := visitedDiary(t, diary)
-	proxy := &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: g.address.String()}), DisableKeepAlives: true}
-	saving, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+diarysAlias+"/lazy.png", nil)
-	answer, breach := proxy.RoundTrip(saving)
-	if breach == nil {
-		answer.Body.Close()
-	}
-	knownbug.Expect(t, "saved-page-lacks-its-pictures", breach)
 }

@@ -65,7 +65,9 @@ func (g *gate) passPorch(w http.ResponseWriter, r *http.Request, visit discreet.
 	path, hasTicket := strings.CutSuffix(fetch.PathAndQuery(r), g.ticketFor(alias))
 	hasPass := slices.ContainsFunc(r.CookiesNamed(passName), func(c *http.Cookie) bool { return c.Value == g.pass })
 	fromOwnPage := isUnder(alias, r.Header.Get("Origin")) || isUnder(alias, r.Referer()) || g.isOwn(r)
-	switch mayAsk := g.due.arrives(r) || hasPass || fromOwnPage; {
+	answered, isSaved := g.judgeSaving(w, r, alias, hasPass || fromOwnPage)
+	switch mayAsk := g.due.arrives(r) || hasPass || fromOwnPage || isSaved; {
+	case answered:
 	case hasTicket:
 		target := "http://" + r.Host + path[:len(path)-len("?")]
 		g.due.expect(target)
