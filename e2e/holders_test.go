@@ -436,7 +436,11 @@ func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 				t.Errorf("while the second router is off, the closed port gives %v, %v", conn, err)
 			}
 			w.fails(stranger, "invitation was withdrawn", "holder", "join", withdrawn, w.TempDir(), "--wait", "3s")
-			w.fails(stranger, refusal, "holder", "join", used, w.TempDir(), "--wait", "3s")
+			fresh := filepath.Join(w.TempDir(), "copy")
+			w.fails(stranger, refusal, "holder", "join", used, fresh, "--wait", "3s")
+			if _, err := os.Stat(fresh); err == nil {
+				t.Error("a refused invitation has left its folder")
+			}
 			if friends := w.run(first, "friend", "list"); slices.ContainsFunc(w.status(first).Friends, func(f control.Friend) bool { return f.Name == w.mesh[1].Name }) {
 				t.Errorf("the removed friend is back: %s", friends)
 			}

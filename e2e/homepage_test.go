@@ -132,6 +132,7 @@ func (d desk) followsAndSearches(owner *localmesh.Router) {
 	w.add(owner, folder, review, map[string]string{"essays/on-lamps.md": "A lamp", "letters/to-a-young-printer.md": "Dear friend", "a-winter-crossing.md": "The whole story"})
 	d.Press("Look again")
 	d.picture("news")
+	d.Await(`document.querySelector("article").textContent`, "Stop following")
 	if news := d.Value(`document.querySelector("article").textContent`); strings.Contains(news, "old") || !regexp.MustCompile(`(?s)Harbour Review.*on lamps\s+new.*crossing\s+changed`).MatchString(news) {
 		w.Fatalf("the news is\n%s", news)
 	}

@@ -31,7 +31,7 @@ and [read its number in a private window](bugs/alias-marks-a-private-window.md).
 | Give the pass if the alias is bookmarked | Not built. A site that gives each reader a link could name a reader who has a bookmark, in a private window |
 | **Show a page that has the ticket behind a click, as for a nickname** | Chosen. It is the same page whether or not the alias is known, and is sandboxed so that the site's scripts cannot read it |
 
-The gate also admits [the one request to which a ticket leads](bugs/alias-needs-cookies.md), and [the site's other ports](bugs/alias-shuts-out-a-sites-other-port.md). It knows [Chromium's requests as it saves a page](bugs/saved-page-lacks-its-pictures.md) by the cache that they use.
+The gate also admits [the one request to which a ticket leads](bugs/alias-needs-cookies.md), and [the site's other ports](bugs/alias-shuts-out-a-sites-other-port.md). The extension tells it [which page Chromium is saving](bugs/saved-page-lacks-its-pictures.md).
 
 The ticket is in the query and not in the path, since a service worker may answer in the gate's place, and its page then still has the right path. Such a worker sees the ticket, which lasts until the browser ends.
 Only the site at which Firefox was started can have one.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,6 +65,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 			return err
 		}
 		a.soundOut(folder)
+		isNew := errors.Is(locate(folder).err, fs.ErrNotExist)
 		var before *home.State
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) (err error) {
 			before = &home.State{Follows: slices.Clone(owner.State.Follows)}
@@ -80,6 +82,9 @@ func holderJoinCommand(a *app) *cobra.Command {
 		}
 		b, err := a.awaitServing(cmd.Context(), name, limit)
 		if errors.Is(err, errTurnedDown) {
+			if isNew {
+				defer func() { _ = os.Remove(folder) }() // which takes no folder that has anything
+			}
 			return errors.Join(err, a.change(cmd.Context(), func(s *home.State) error {
 				s.Unfollow(invitation.Link.Block)
 				if f := before.Following(invitation.Link.Block); f != nil {

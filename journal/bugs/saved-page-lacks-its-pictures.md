@@ -8,12 +8,13 @@ A page of an unlisted program that you saved in Chromium lacked each picture tha
 
 **Cause.** Chromium asks for those pictures itself, with neither the pass nor the mark. The gate took that for another site's test of [the alias](../aliases.md).
 
-**Fix.** The request does not show whose it is, but the cache that it uses does: Chromium keeps one apart for each site, and a save uses its page's.
-Each page under an alias preloads `/.wick/own`, whose redirect to a secret address then lies in that site's cache alone. The gate redirects a bare request to `/.wick/own`.
-If it comes back at the secret address, it gets what it first asked for. A public page's save, and a request for a certificate, find no such redirect, and are broken off as before, whether or not the alias is known.
+**Fix.** The request does not show whose it is, so the extension tells the gate which page is being saved: Chromium lists a save among its downloads.
+Only that page's alias takes such requests, and only until the save ends. A request waits up to 5 s for that news, whether or not its alias is known.
 
-**Cost.** A page under an alias makes two more requests, which the gate answers itself. A save's requests take turns, and one that fails holds up the next for 5 s.
-A page whose own policy forbids pictures from its alias is still saved without them.
+**Cost.** The extension now has six lines of code, and may see the browser's downloads. [Where it does not run](saved-page-needs-the-extension.md), nothing has changed.
+
+**Built, and lost.** Commit LOSTHASH had each page preload a redirect to a secret address, which only its site's cache would hold, and sent each bare request by way of that. It saved pages whole.
+But a public page's save got an alias's files too, in 1 of 1 runs: a save uses the cache of each part's own site, whichever page is saved. So such a save also stores what that cache has of an alias, with no request.
 
 **Tried and failed.** Such a request has no `Accept`, so the gate first admitted any GET without one. A page in Chromium 156 was made to ask for an alias in over twenty ways, and `<link rel=search>` had the very bytes of a save.
 
@@ -25,7 +26,7 @@ The extension was then made to mark other sites' requests, which it cannot do fo
 | --- | --- |
 | Admit such a request only for the alias of the last page that was opened, and never after a TLS tunnel | The gate cannot see which tab is saved. With a public page in one tab and the program opened later in another, saving the first still stores the program's files. A page from an earlier tab still lacks its pictures |
 | Answer from what the gate has already passed to that page | The same leak for known addresses, and a lazy picture was never passed |
-| Turn `no-store` into `no-cache` for pictures, so that Chromium's cache has them | It admits nothing new, since that cache is kept apart for each site. It does not help a lazy picture |
+| Turn `no-store` into `no-cache` for pictures, so that Chromium's cache has them | It admits no request. It does not help a lazy picture |
 | Also switch lazy loading off | Chromium has one switch for all sites, so each gallery would be fetched whole over its owner's line |
 
-**Test.** `browser.TestChromiumGetsThePartsOfAPageThatItSaves` and `browser.TestABareRequestWithoutTheSitesCacheReachesNoAlias`.
+**Test.** `browser.TestChromiumGetsThePartsOfAPageThatItSaves` and `browser.TestNoOtherSaveReachesAnAlias`.

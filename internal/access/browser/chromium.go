@@ -114,10 +114,10 @@ func secureFlag(link *url.URL) string {
 	return fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname())
 }
 
-// writeMarker writes an extension with no code, which has Chromium set the ownField. Google's own builds do not load it.
+// writeMarker writes an extension that has Chromium set the ownField, and runs savingScript. Google's own builds do not load it.
 func writeMarker(folder string) error {
-	const manifest = `{"manifest_version": 3, "name": "wick", "version": "1", "description": "Lets a site's later pages load sooner.",
-		"permissions": ["declarativeNetRequest"], "host_permissions": ["http://*/*"],
+	const manifest = `{"manifest_version": 3, "name": "wick", "version": "1", "description": "Lets a site's later pages load sooner, and saves them whole.",
+		"permissions": ["declarativeNetRequest", "downloads"], "background": {"service_worker": "saving.js"}, "host_permissions": ["http://*/*"],
 		"declarative_net_request": {"rule_resources": [{"id": "own", "enabled": true, "path": "rules.json"}]}}`
 	rule := func(id int, party, operation string) string {
 		return fmt.Sprintf(`{"id": %d, "condition": {"urlFilter": "|http:", "domainType": %q, "excludedResourceTypes": ["websocket"]},
@@ -125,7 +125,7 @@ func writeMarker(folder string) error {
 	}
 	// A request keeps its fields when it is redirected to another site.
 	rules := "[" + rule(1, "firstParty", `"operation": "set", "value": "1"`) + "," + rule(2, "thirdParty", `"operation": "remove"`) + "]"
-	return errors.Join(os.MkdirAll(folder, 0o700),
+	return errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "saving.js"), []byte(savingScript), 0o600),
 		os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(manifest), 0o600), os.WriteFile(filepath.Join(folder, "rules.json"), []byte(rules), 0o600))
 }
 

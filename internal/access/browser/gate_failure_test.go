@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -59,11 +58,8 @@ func expectNoAnswer(t *testing.T, g *gate, line string) {
 	conn, err := net.Dial("tcp", g.address.String())
 	must(t, err)
 	defer conn.Close()
-	_, _ = io.WriteString(conn, line+"\r\nHost: x\r\nConnection: close\r\n\r\n")
-	got, err := io.ReadAll(conn)
-	if to := regexp.MustCompile(`Location: (\S+` + askPath + `)\r`).FindSubmatch(got); to != nil && !strings.Contains(line, askPath) { // as a browser without the site's cache goes on
-		expectNoAnswer(t, g, "GET "+string(to[1])+" HTTP/1.1")
-	} else if err == nil || string(got) != "HTTP/1.1 502 Bad Gateway\r\n" {
+	_, _ = io.WriteString(conn, line+"\r\nHost: x\r\n\r\n")
+	if got, err := io.ReadAll(conn); err == nil || string(got) != "HTTP/1.1 502 Bad Gateway\r\n" {
 		t.Errorf("%s got %q, and then %v", line, got, err)
 	}
 }

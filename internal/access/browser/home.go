@@ -9,6 +9,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/fetch"
 )
 
 // homeHost is answered by the gate itself. No site and no nickname can have that name.
@@ -30,8 +35,20 @@ func (g *gate) openHome(p *profile, s Session) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	g.homeTop.Store(new("http://" + homeHost + "/" + secret + "/"))
 	g.home.Store(new(withOpenSearch(s.Home(secret), "/"+secret+"/", "/"+lasting)))
 	return "http://" + homeHost + "/" + secret + "/", nil
+}
+
+// leadToOwnForm puts the home page's form in the place of an inbox's. That one looks for names before any byte leaves, and seals the file.
+// No site may be told what it finds, or a page could try out names. So the form is not shown at the inbox's address.
+func (g *gate) leadToOwnForm(answer *fetch.Answer, r *http.Request, link claim.Link) {
+	isForm := answer.Status == http.StatusOK && r.URL.Path == "/" && slices.Contains(answer.Header["Content-Security-Policy"], inbox.FormPolicy)
+	if top := g.homeTop.Load(); top != nil && isForm && opensPage(r) && r.Method == http.MethodGet && !g.anotherUsers(r) {
+		answer.Status = http.StatusSeeOther
+		answer.Header.Set("Cache-Control", "no-store")
+		answer.Header.Set("Location", *top+"upload?link="+link.Host())
+	}
 }
 
 // secretIn returns the one in a file, which it makes if need be.

@@ -65,9 +65,7 @@ func (g *gate) passPorch(w http.ResponseWriter, r *http.Request, visit discreet.
 	path, hasTicket := strings.CutSuffix(fetch.PathAndQuery(r), g.ticketFor(alias))
 	hasPass := slices.ContainsFunc(r.CookiesNamed(passName), func(c *http.Cookie) bool { return c.Value == g.pass })
 	fromOwnPage := isUnder(alias, r.Header.Get("Origin")) || isUnder(alias, r.Referer()) || g.isOwn(r)
-	answered, isSaved := g.judgeSaving(w, r, alias, hasPass || fromOwnPage)
-	switch mayAsk := g.due.arrives(r) || hasPass || fromOwnPage || isSaved; {
-	case answered:
+	switch mayAsk := g.due.arrives(r) || hasPass || fromOwnPage || g.savings.admits(r, alias); {
 	case hasTicket:
 		target := "http://" + r.Host + path[:len(path)-len("?")]
 		g.due.expect(target)

@@ -1,132 +1,101 @@
 package browser
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
-
-	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/web/fetch"
-	"lanternwick.org/wick/internal/web/server"
 )
 
 // When Chromium saves a page, it asks for the page's parts with neither the pass nor the mark. It asks in just the same way
-// for what another site's saved page or certificate names. But it keeps a cache apart for each site, and a save uses its page's.
-//
-// So each page under an alias loads askPath, whose redirect to a secret address then lies in that site's cache alone.
-// A bare request is sent to askPath. If it comes back at the secret address, it is the site's own.
-// See journal/bugs/saved-page-lacks-its-pictures.md.
+// for what another site's saved page or certificate names. So the extension tells the gate which page is being saved,
+// and only that page's alias takes such requests, and only meanwhile. See journal/bugs/saved-page-lacks-its-pictures.md.
 
 const (
-	askPath = "/.wick/own"
-	// donePath ends the page's own request, so that its scripts never see the secret address.
-	donePath = askPath + "/done"
-	// turnLasts is how long a browser may take to follow two redirects.
-	turnLasts = 5 * time.Second
+	// savingPath is at homeHost.
+	savingPath = "/saving"
+	// newsWithin is how long a request waits for that news, which the extension may have to wake up for.
+	newsWithin = 5 * time.Second
+	// longestSave ends a save whose end has not been told.
+	longestSave = 10 * time.Minute
 )
 
-// savings has the bare request of each alias that is on its way round. The way does not carry its address, so they take turns.
+// savingScript is all the extension's code. It tells of each page that is being saved, and first of its own start.
+const savingScript = `const tell = (id, page) => fetch("http://` + homeHost + savingPath + `", {method: "POST", body: new URLSearchParams({id, page})});
+const isSave = item => item.state == "in_progress" && /html/.test(item.mime);
+let told = tell("", "");
+const look = id => told = told.catch(String).then(() => chrome.downloads.search({id})).then(([item]) => tell(id, item && isSave(item) ? item.url : ""));
+chrome.downloads.onCreated.addListener(item => look(item.id));
+chrome.downloads.onChanged.addListener(change => change.state && look(change.id));
+`
+
+// savings has the pages that the browser is saving.
 type savings struct {
-	mu    sync.Mutex
-	under map[string]*saving
+	mu      sync.Mutex
+	under   map[string]saving // by the browser's number for each
+	changed chan struct{}     // nil until the extension has spoken
 }
 
 type saving struct {
-	request *http.Request
-	over    chan struct{}
+	page  string
+	since time.Time
 }
 
-// begin waits for its turn, and reports whether that came.
-func (ss *savings) begin(alias string, r *http.Request) bool {
-	own := &saving{r, make(chan struct{})}
+// hear takes the extension's news. No page can claim its origin.
+func (ss *savings) hear(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodPost || !strings.HasPrefix(r.Header.Get("Origin"), "chrome-extension://") {
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
+	id, page := r.PostFormValue("id"), r.PostFormValue("page")
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.changed != nil {
+		close(ss.changed)
+	} else {
+		ss.under = map[string]saving{}
+	}
+	ss.changed = make(chan struct{})
+	if delete(ss.under, id); page != "" && len(ss.under) < mostVisits {
+		ss.under[id] = saving{page, time.Now()}
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// admits reports whether a request is for a page that is being saved. Its wait does not depend on whether the alias is known.
+func (ss *savings) admits(r *http.Request, alias string) bool {
+	if !isBare(r) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), newsWithin)
+	defer cancel()
 	for {
-		ss.mu.Lock()
-		other, isFull := ss.under[alias], len(ss.under) >= mostVisits
-		if other == nil && !isFull {
-			if ss.under == nil {
-				ss.under = map[string]*saving{}
-			}
-			ss.under[alias] = own
-			time.AfterFunc(turnLasts, func() { ss.end(alias, own) })
-		}
-		ss.mu.Unlock()
-		if other == nil {
-			return !isFull
+		isSaved, changed := ss.has(alias)
+		if isSaved || changed == nil {
+			return isSaved
 		}
 		select {
-		case <-other.over:
-		case <-r.Context().Done():
+		case <-changed:
+		case <-ctx.Done():
 			return false
 		}
 	}
 }
 
-// end ends one turn, or with nil whichever it is, and returns its request.
-func (ss *savings) end(alias string, which *saving) *http.Request {
+func (ss *savings) has(alias string) (_ bool, changed <-chan struct{}) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	current := ss.under[alias]
-	if current == nil || which != nil && which != current {
-		return nil
+	for _, s := range ss.under {
+		if isUnder(alias, s.page) && time.Since(s.since) < longestSave {
+			return true, ss.changed
+		}
 	}
-	delete(ss.under, alias)
-	close(current.over)
-	return current.request
+	return false, ss.changed
 }
 
 // isBare reports whether a request is the browser's own, and no page's.
 func isBare(r *http.Request) bool {
 	return r.Method == http.MethodGet && !slices.ContainsFunc([]string{"Accept", "Origin", "Upgrade-Insecure-Requests", "Upgrade"}, func(name string) bool { return r.Header[name] != nil })
-}
-
-func (g *gate) proofPath(alias string) string {
-	return fmt.Sprintf("%s/%x", askPath, claim.Derive(sha256.Sum256([]byte(g.pass)), "wick browser proof 1", []byte(alias)))
-}
-
-// prime has a page under an alias fill its site's cache.
-func (g *gate) prime(answer *fetch.Answer, alias string) {
-	if g.forms != nil && answer.Status == http.StatusOK { // only Chromium needs it
-		answer.Header.Add("Link", "<http://"+alias+askPath+">; rel=preload; as=image; fetchpriority=low")
-	}
-}
-
-// judgeSaving answers the requests of that way round, unless it leaves them to the porch. It admits one that has come back at
-// the secret address, which it turns into the request that was first made. No answer depends on whether the alias is known.
-func (g *gate) judgeSaving(w http.ResponseWriter, r *http.Request, alias string, isOwn bool) (answered, admitted bool) {
-	redirect := func(path, keeping string) {
-		w.Header().Set("Cache-Control", keeping)
-		w.Header().Set("Location", "http://"+alias+path)
-		w.WriteHeader(http.StatusTemporaryRedirect)
-	}
-	switch path := r.URL.Path; {
-	case g.forms == nil || opensPage(r):
-		return false, false
-	case path == askPath && isOwn && !isBare(r):
-		redirect(g.proofPath(alias), "private, max-age=31536000")
-	case path == donePath:
-		w.WriteHeader(http.StatusNoContent)
-	case path == g.proofPath(alias) && !isBare(r):
-		redirect(donePath, "no-store")
-	case path == g.proofPath(alias):
-		first := g.savings.end(alias, nil)
-		if first == nil {
-			server.BreakOff(w)
-			break
-		}
-		r.Host, r.URL, r.RequestURI = first.Host, first.URL, first.RequestURI
-		return false, true
-	case isOwn || !isBare(r):
-		return false, false
-	case path == askPath:
-		// Another site's cache has no redirect. The turn stays, or a stranger could end a save's and take its place.
-		server.BreakOff(w)
-	case g.savings.begin(alias, r):
-		redirect(askPath, "no-store")
-	default:
-		server.BreakOff(w)
-	}
-	return true, false
 }

@@ -3,61 +3,64 @@ package browser
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
-	"sync/atomic"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
-// savingDiary returns a gate for Chromium, whose program counts its requests for pictures and answers with their paths.
-func savingDiary(t *testing.T) (_ *gate, pictures *atomic.Int32) {
-	pictures = new(atomic.Int32)
-	g := gateTo(t, "", func(w http.ResponseWriter, r *http.Request) {
-		if !asHolder(w, r) {
-			if !opensPage(r) {
-				pictures.Add(1)
-			}
-			fmt.Fprint(w, r.URL.RequestURI())
-		}
-	})
-	ask(t, g.address, "GET http://"+diary+"/a"+opensWindow)
-	return g, pictures
+func tellOfSave(t *testing.T, g *gate, origin, page string) int {
+	body := "id=1&page=" + page
+	status, _, _ := ask(t, g.address, fmt.Sprintf("POST http://%s%s HTTP/1.1\r\nHost: x\r\nOrigin: %s\r\n"+
+		"Content-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n%s", homeHost, savingPath, origin, len(body), body))
+	return status
 }
 
-const bareRequest, pagesRequest = " HTTP/1.1\r\nHost: x", " HTTP/1.1\r\nHost: x\r\nAccept: image/*\r\n" + ownField + ": 1"
+const extension = "chrome-extension://abc"
 
 func TestChromiumGetsThePartsOfAPageThatItSaves(t *testing.T) {
-	g, _ := savingDiary(t)
-	_, page, _ := ask(t, g.address, "GET http://"+diarysAlias+"/a"+opensWindow+"\r\n"+ownField+": 1")
-	preloaded, _, _ := strings.Cut(strings.TrimPrefix(page.Get("Link"), "<"), ">")
-	if preloaded == "" {
-		t.Fatalf("the page has %v", page)
+	g, _ := visitedDiary(t, diary)
+	tellOfSave(t, g, extension, "")
+	saved := make(chan int)
+	go func() { // the request may come before the news
+		status, _, _ := ask(t, g.address, "GET http://7."+diarysAlias+"/lazy.png HTTP/1.1\r\nHost: x")
+		saved <- status
+	}()
+	tellOfSave(t, g, extension, "http://"+diarysAlias+"/a")
+	if status := <-saved; status != http.StatusOK {
+		t.Errorf("the picture gives %d", status)
 	}
-	_, cached, _ := ask(t, g.address, "GET "+preloaded+pagesRequest)
-	if _, last, _ := ask(t, g.address, "GET "+cached.Get("Location")+pagesRequest); !strings.HasSuffix(last.Get("Location"), donePath) {
-		t.Errorf("a script would see the secret address: %v", last)
-	}
-	for _, part := range []string{"/lazy.png?size=2", "/private.png"} {
-		if _, first, _ := ask(t, g.address, "GET http://"+diarysAlias+part+bareRequest); first.Get("Location") != preloaded {
-			t.Fatalf("the save is led to %v", first)
-		} else if status, _, body := ask(t, g.address, "GET "+cached.Get("Location")+bareRequest); status != http.StatusOK || body != part {
-			t.Errorf("%s is saved as %d %q", part, status, body)
-		}
+	expectNoAnswer(t, g, "GET http://"+diarysAlias+"/a.png HTTP/1.1\r\nAccept: image/*") // which another site's page asks for meanwhile
+}
+
+func TestNoOtherSaveReachesAnAlias(t *testing.T) {
+	long.Test(t)
+	own := "http://" + diarysAlias + "/a"
+	for name, news := range map[string][][2]string{
+		"another page's":  {{extension, "http://here-" + strings.Repeat("a", 24) + ".wick/"}},
+		"one that's over": {{extension, own}, {extension, ""}},
+		"a page's word":   {{"http://" + diarysAlias, own}, {"null", own}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, _ := visitedDiary(t, diary)
+			for _, told := range news {
+				tellOfSave(t, g, told[0], told[1])
+			}
+			expectNoAnswer(t, g, "GET http://"+diarysAlias+"/lazy.png HTTP/1.1")
+		})
 	}
 }
 
-func TestABareRequestWithoutTheSitesCacheReachesNoAlias(t *testing.T) {
-	g, pictures := savingDiary(t)
-	unknown := "here-" + strings.Repeat("a", 24) + ".wick"
-	for _, alias := range []string{diarysAlias, unknown} {
-		status, first, _ := ask(t, g.address, "GET http://"+alias+"/lazy.png"+bareRequest)
-		if status != http.StatusTemporaryRedirect || first.Get("Location") != "http://"+alias+askPath {
-			t.Errorf("%s gives %d %v", alias, status, first)
-		}
-		expectNoAnswer(t, g, "GET "+first.Get("Location")+" HTTP/1.1")
-		expectNoAnswer(t, g, "GET "+first.Get("Location")+" HTTP/1.1\r\nAccept: image/*")
+func TestAPageIsSavedWholeWithoutTheExtension(t *testing.T) {
+	g, _ := visitedDiary(t, diary)
+	proxy := &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: g.address.String()}), DisableKeepAlives: true}
+	saving, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+diarysAlias+"/lazy.png", nil)
+	answer, breach := proxy.RoundTrip(saving)
+	if breach == nil {
+		answer.Body.Close()
 	}
-	expectNoAnswer(t, g, "GET http://"+diarysAlias+g.proofPath(unknown)+" HTTP/1.1\r\nAccept: image/*")
-	if pictures.Load() > 0 {
-		t.Error("the program has been asked")
-	}
+	knownbug.Expect(t, "saved-page-needs-the-extension", breach)
 }

@@ -80,7 +80,7 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 	}
 	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
 		"If you moved the site, run \"wick site forget NAME\". To take it back, run \"wick rekey NAME\".")
-	about(retired, true, "The owner of %s has signed a newer claim, which this router has not been given.",
+	about(retired, true, "The owner of %s has retired this router, or has signed a newer claim that this router has yet to be given.",
 		"Unless the first router is only off, ask for a new invitation, or run \"wick site forget NAME\".")
 	about(hidden, true, "Most of the mesh is out of reach, so the router neither serves nor announces %s, as you chose with --stay-dark.",
 		"Wait for the rest of the mesh, or add a friend in it. If the routers that are left may learn that the owner is among them, run \"wick claim NAME --stay-dark=false\".")

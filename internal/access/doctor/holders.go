@@ -68,7 +68,7 @@ func HolderRows(state *home.State, status control.Status) (rows []string) {
 	for _, f := range state.Follows {
 		text := "stopped"
 		if b := state.BlockAt(f.Link.Block); b != nil && b.Standing == home.Superseded {
-			text = "shut off by a newer claim"
+			text = "retired, or shut off by a newer claim"
 		} else if i := slices.IndexFunc(status.Follows, func(live control.Following) bool { return live.Name == f.Name }); i >= 0 {
 			text = DescribeFollowing(status.Follows[i])
 		}

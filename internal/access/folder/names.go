@@ -83,10 +83,13 @@ var otherFrontPages = []string{
 	"index", "index.htm*", "index.*.htm*", "index.md*", "index.php*", "index.asp*", "index.jsp", "index.cgi", "index.pl", "index.gmi", "default.asp*",
 }
 
+// pagesParts are what a generator names after a page, as in index.md.5f3a.js.
+var pagesParts = []string{"*.js", "*.css", "*.js.map"}
+
 // IsFrontPage reports whether a file of this name hides the names beside it.
 func IsFrontPage(name string) bool {
 	name = strings.TrimSpace(name)
-	return matchesAny(frontPages, name) || matchesAny(otherFrontPages, name)
+	return matchesAny(frontPages, name) || matchesAny(otherFrontPages, name) && !matchesAny(pagesParts, name)
 }
 
 func hasFrontPage(directory *item, names []string) bool {

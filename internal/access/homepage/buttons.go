@@ -79,16 +79,17 @@ var buttons = map[string]button{
 		command: "send", flags: "allow", arguments: "path link", subjects: []subject{theFile},
 		back: "inbox", busy: "Sending your file", done: "Your file is delivered", waits: sendWaits,
 	},
-	"send-page":   {run: sendPage, subjects: []subject{thePage}, back: "inbox", busy: "Sending your page", done: "Your page is delivered", waits: sendWaits},
-	"save-page":   {run: savePage, subjects: []subject{thePage, theSite}, back: "sites", done: "The page is in your site's folder"},
-	"cancel-send": {command: "outbox", flags: "cancel", back: "inbox", done: "The file is off the list"},
+	"send-page":    {run: sendPage, subjects: []subject{thePage}, back: "inbox", busy: "Sending your page", done: "Your page is delivered", waits: sendWaits},
+	"save-page":    {run: savePage, subjects: []subject{thePage, theSite}, back: "sites", done: "The page is in your site's folder"},
+	"replace-page": {run: replacePage, subjects: []subject{thePage, theSite, earlierPage}, back: "sites", done: "Readers now get the new page"},
+	"cancel-send":  {command: "outbox", flags: "cancel", back: "inbox", done: "The file is off the list"},
 
 	"second-invite": {
 		command: "second-router invite", arguments: "site router", subjects: []subject{theSite},
 		back: "sites", done: "The invitation for a second router is ready", prints: "The invitation",
 	},
 	"second-join": {
-		command: "second-router join", arguments: "- path", input: "invitation", prepare: completePath, unused: newFolder,
+		command: "second-router join", flags: "as", arguments: "- path", input: "invitation", prepare: completePath, unused: newFolder,
 		back: "sites", busy: "Copying the site", done: "This computer is a second router of that site", waits: "The site is not served here yet", prints: "Its link",
 	},
 	"second-remove": {command: "second-router remove", arguments: "site router", subjects: []subject{theSite, theHolder}, back: "sites", done: "That router no longer serves the site"},

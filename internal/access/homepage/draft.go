@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"lanternwick.org/wick/internal/access/manuscript"
 	"lanternwick.org/wick/internal/access/markdown"
@@ -27,6 +28,13 @@ var thePage = subject{func(_ *home.State, form url.Values) any {
 	page, _ := convert(form) // the button then fails for the same reason
 	return fmt.Sprintf("%s %x", page.Name, sha256.Sum256(page.Text))
 }, "That document has changed since its page was shown."}
+
+// earlierPage is the one that a document's new page would replace.
+var earlierPage = subject{func(_ *home.State, form url.Values) any {
+	page, _ := convert(form)                                                          // the button then fails for the same reason
+	there, _ := os.ReadFile(filepath.Join(filepath.Dir(form.Get("path")), page.Name)) // and so it does if that cannot be read
+	return sha256.Sum256(there)
+}, "The page that would be replaced has changed meanwhile."}
 
 // theFile is one that is to be sent, with all that it gives away.
 var theFile = subject{func(_ *home.State, form url.Values) any {
@@ -78,6 +86,7 @@ type draft struct {
 	Err      error
 	HTML     template.HTML
 	Keep     template.URL // saves it beside the document, or sends it
+	Replace  template.URL // saves it in the place of another page of its name, if there is one
 }
 
 // Draft is for a site if the field "site" names one, and otherwise for sending.
@@ -91,9 +100,13 @@ func (v *view) Draft() draft {
 	// The digest comes first, so that a change between the two is refused.
 	if d.Keep = v.Action("send-page", fields...); form.Has("site") {
 		d.Keep = v.Action("save-page", append(fields, "site", form.Get("site"))...)
+		d.Replace = v.Action("replace-page", append(fields, "site", form.Get("site"))...)
 	}
 	if d.Page, d.Err = convert(form); d.Err != nil {
 		return d
+	}
+	if there, err := os.ReadFile(filepath.Join(filepath.Dir(form.Get("path")), d.Name)); err != nil || bytes.Equal(there, d.Text) {
+		d.Replace = ""
 	}
 	var page bytes.Buffer
 	if markdown.Render(&page, d.Text) != nil {
@@ -121,22 +134,63 @@ func savePage(_ context.Context, _ Member, _ Command, form url.Values) Result {
 		there, _ := os.ReadFile(pathOf(stem)) // what cannot be read is not the same
 		return disk.Seen(pathOf(stem)) && !bytes.Equal(there, page.Text)
 	}))
-	if err := writeNew(path, page.Text); err != nil && !errors.Is(err, fs.ErrExist) {
+	err = writeNew(path, bytes.NewReader(page.Text))
+	if errors.Is(err, fs.ErrExist) { // it has this text, and so is the page of the document as it is now
+		err = os.Chtimes(path, time.Time{}, time.Now())
+	}
+	if err != nil {
 		return Result{Err: err}
 	}
 	said := fmt.Sprintf("It is the file %s. Your document is unchanged.", filepath.Base(path))
 	if path != wanted {
-		said += fmt.Sprintf("\n%s was there already, and is unchanged too. If that is an earlier page of this document, delete it.", page.Name)
+		said += fmt.Sprintf("\n%s was there already, and is unchanged too.", page.Name)
 	}
 	return Result{Said: said}
 }
 
-func writeNew(path string, text []byte) error {
+// replacePage keeps the earlier page under a name that is never published, since the member may have edited it.
+func replacePage(_ context.Context, _ Member, _ Command, form url.Values) Result {
+	page, err := convert(form)
+	if err != nil {
+		return Result{Err: err}
+	}
+	path := filepath.Join(filepath.Dir(form.Get("path")), page.Name)
+	earlier, err := os.ReadFile(path)
+	if err != nil {
+		return Result{Err: err}
+	}
+	unused := func(ending string) string {
+		return filepath.Join(filepath.Dir(path), naming.Unused(page.Name, func(stem string) bool { return disk.Seen(filepath.Join(filepath.Dir(path), stem+ending)) })+ending)
+	}
+	kept, next := unused(".bak"), unused(".tmp")
+	if err = writeNew(kept, bytes.NewReader(earlier)); err == nil {
+		err = writeNew(next, bytes.NewReader(page.Text))
+	}
+	if err == nil {
+		err = os.Rename(next, path)
+	}
+	if err != nil {
+		return Result{Err: err}
+	}
+	return Result{Said: fmt.Sprintf("The earlier text is in %s, which readers do not get. Your document is unchanged.", filepath.Base(kept)), Names: []string{filepath.Base(kept)}}
+}
+
+// pageOf returns the name of the page beside a document that has its name and is no older, or "".
+func pageOf(document string) string {
+	path := strings.TrimSuffix(document, filepath.Ext(document)) + ".md"
+	saved, err := os.Stat(document)
+	if made, missing := os.Stat(path); err != nil || missing != nil || made.ModTime().Before(saved.ModTime()) {
+		return ""
+	}
+	return filepath.Base(path)
+}
+
+func writeNew(path string, text io.Reader) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(text)
+	_, err = io.Copy(file, text)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
@@ -155,7 +209,7 @@ func sendPage(ctx context.Context, m Member, c Command, form url.Values) Result 
 	}
 	defer func() { _ = os.RemoveAll(folder) }() // what stays is in the router's private directory
 	path := filepath.Join(folder, page.Name)
-	if err := writeNew(path, page.Text); err != nil {
+	if err := writeNew(path, bytes.NewReader(page.Text)); err != nil {
 		return Result{Err: err}
 	}
 	c.Args = []string{"send", "--", path, form.Get("link")}

@@ -84,6 +84,8 @@ var headers = map[string]string{
 func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch name, handled := p.admit(w, r); {
 	case handled:
+	case r.Method == http.MethodPost && name == "upload":
+		p.upload(w, r)
 	case r.Method == http.MethodPost:
 		p.act(w, r, name)
 	default:
@@ -100,8 +102,8 @@ func (p *Page) admit(w http.ResponseWriter, r *http.Request) (name string, handl
 	switch top, name := r.URL.Path[:cut], r.URL.Path[cut:]; {
 	case !same(top, p.top):
 		http.Error(w, "Your home page has a new address each time that it starts. Press the browser's Home button or Alt+Home, or open wick again.", http.StatusNotFound)
-	case r.Method == http.MethodPost && !same(pagesPart(r.PostFormValue("token")), p.token):
-		http.Error(w, "That form is out of date. Go back, and load the page again.", http.StatusForbidden)
+	case r.Method == http.MethodPost && name != "upload" && !same(pagesPart(r.PostFormValue("token")), p.token):
+		http.Error(w, outOfDate, http.StatusForbidden)
 	case name == "style.css", name == "flame.svg":
 		http.ServeFileFS(w, r, files, name)
 	default:

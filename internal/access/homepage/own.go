@@ -39,6 +39,7 @@ type heldFile struct {
 	// Unallowed are the names that hold it back, if nothing else does.
 	Unallowed []string
 	Draft     template.URL // shows the page that it could become
+	Page      string       // the name of the one that has been made of it as it is now
 }
 
 type penName struct{ Name, Folder string }
@@ -127,6 +128,14 @@ func (s site) HearsFromASecond() bool {
 	return slices.ContainsFunc(s.status.Holders, func(h control.Holder) bool { return h.Step != control.Away && h.Step != control.Invited })
 }
 
+// Revoking counts the revoked links that another router may still accept.
+func (s site) Revoking() int {
+	if s.status.Untold == 0 && slices.ContainsFunc(s.status.Holders, func(h control.Holder) bool { return h.Unwarned }) {
+		return 1
+	}
+	return s.status.Untold
+}
+
 // WasInbox reports whether the site's links have been given to senders, who must not get a folder to read.
 func (s site) WasInbox() bool { return s.InboxKeys != home.InboxKeys{} }
 
@@ -159,6 +168,7 @@ func (m Member) heldFiles(site string, service home.Service, penNames []string) 
 		}
 		if manuscript.Takes(file.Name) && !service.OneFile {
 			held.Draft = template.URL("draft?" + url.Values{"site": {site}, "in": {service.Folder}, "path": {held.Path}, "pen": penNames}.Encode())
+			held.Page = pageOf(held.Path)
 		}
 		if file.Traces.OnlyNames() {
 			held.Unallowed = slices.DeleteFunc(file.Traces.Authors(), func(name string) bool { return naming.Among(penNames, name) })
@@ -182,5 +192,17 @@ func heldBackIn(blocks ...control.Block) (count int) {
 	return count
 }
 
-// HeldBack counts the files of all sites.
-func (v *view) HeldBack() int { return heldBackIn(v.Report.Blocks...) }
+// HeldBack counts the files of all sites that wait for the member. A document that has its page does not.
+func (v *view) HeldBack() int {
+	count := heldBackIn(v.Report.Blocks...)
+	for _, b := range v.Report.Blocks {
+		for _, service := range b.Services {
+			for _, name := range service.HeldBack.Names {
+				if manuscript.Takes(name) && !service.OutOfReach() && pageOf(filepath.Join(service.Source, name)) != "" {
+					count--
+				}
+			}
+		}
+	}
+	return count
+}

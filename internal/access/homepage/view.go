@@ -20,6 +20,7 @@ var pages = map[string]struct{ file, title string }{
 	"sites":   {"sites.html", "Your sites"},
 	"choose":  {"choose.html", "Choose"},
 	"send":    {"send.html", "Send a file"},
+	"upload":  {"upload.html", "Send a file"},
 	"draft":   {"draft.html", "A page of your document"},
 	"keys":    {"keys.html", "Your keys"},
 	"inbox":   {"inbox.html", "Inbox"},
@@ -86,6 +87,14 @@ func (p *Page) functions() template.FuncMap {
 
 // Field returns one of the query's.
 func (v *view) Field(name string) string { return v.request.FormValue(name) }
+
+// TypedLink returns the link that has been pasted into the search box, if it is one.
+func (v *view) TypedLink() string {
+	if link, typed := typedLink(v.Field("q")); typed {
+		return link
+	}
+	return ""
+}
 
 // InFirefox reports whether the address bar searches only once the member has chosen that.
 func (v *view) InFirefox() bool {

@@ -18,10 +18,13 @@ import (
 // formSlack is for what a browser sends around a file.
 const formSlack = 16 << 10
 
+// FormPolicy is the Content-Security-Policy of the form in every release, by which "wick browse" knows an inbox.
+const FormPolicy = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'"
+
 var errNoFile = errors.New("no file was chosen")
 
-// fromBrowser undoes the escapes that browsers put into a file's name.
-var fromBrowser = strings.NewReplacer("%22", `"`, "%0D", " ", "%0A", " ")
+// FromBrowser undoes the escapes that browsers put into a file's name.
+var FromBrowser = strings.NewReplacer("%22", `"`, "%0D", " ", "%0A", " ")
 
 const page = `<!doctype html>
 <html lang="en">
@@ -82,7 +85,7 @@ func (h *Handler) takeParts(parts *multipart.Reader) (delivered []string, _ erro
 		case err != nil:
 			return delivered, err
 		case part.FileName() != "":
-			d := Delivery{nonce, SafeName(fromBrowser.Replace(part.FileName())), part}
+			d := Delivery{nonce, SafeName(FromBrowser.Replace(part.FileName())), part}
 			if err := h.Store.take(d, h.Terms); err != nil {
 				return delivered, err
 			}
@@ -125,7 +128,7 @@ func (h *Handler) servePage(w http.ResponseWriter, status int, news []byte) {
 	text := fmt.Appendf(nil, page, news, home.RandomKey(), folder.Size(h.Terms.Largest))
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")
+	w.Header().Set("Content-Security-Policy", FormPolicy)
 	w.WriteHeader(status)
 	_, _ = w.Write(text) // the visitor may have left
 }

@@ -22,5 +22,5 @@ func TestTheFormStopsAtAFileThatNamesItsAuthor(t *testing.T) {
 		expectFiles(t, f, signed.name+"="+signed.text)
 		breach = errors.New("the inbox has the file with its author's name")
 	}
-	knownbug.Expect(t, "inbox-form-checks-nothing", breach)
+	knownbug.Expect(t, "inbox-form-in-another-browser", breach)
 }

@@ -115,6 +115,20 @@ func TestOneWordOfANameInTheMiddleOfACommentIsFound(t *testing.T) {
 	}
 }
 
+func TestFieldsThatAGeneratorHasCopiedIntoAScriptAreFound(t *testing.T) {
+	for file, want := range map[[2]string]Traces{
+		{"a.md.1.js", `JSON.parse('{"title":"Tides","frontmatter":{"author":"Ada Quill","location":"Varna"},"headers":[]}')`}: {Author: true, Place: true},
+		{"main.js", `/*! MIT licence */ let a={frontMatter:{location:"Varna"}}`}:                                              {Place: true},
+		{"a.js", `export const a={title:"Tides",author:"Ada Quill"}`}:                                                         {Author: true},
+		{"a.html", `<script>push([1,"{\"authors\":[{\"name\":\"Ada Quill\"}]}"])</script>`}:                                   {Author: true},
+		{"b.js", `a={frontmatter:{}};b={location:"top",author:"",coauthor:"Any"};c=e.frontmatter;d={author:post.author}`}:     {},
+	} {
+		if got := find(file[0], file[1]); got != want {
+			t.Errorf("%s has %#v", file[1], got)
+		}
+	}
+}
+
 func TestANameThatLooksLikeAnyWordIsFound(t *testing.T) {
 	var breach error
 	if find("a.html", "<p>Lamps<!-- this is what rose saw -->") == (Traces{}) {

@@ -65,12 +65,19 @@ func (s *search) source(extension string, text []byte) {
 	if slices.Contains(dataEndings, extension) {
 		s.data(text)
 	}
+	isScript := slices.Contains([]string{".js", ".mjs", ".json", ".map"}, extension)
 	kinds := commentsBy[extension]
 	isLibrary := func(start []byte) bool {
 		return !isMarkup(extension) && licence().Match(start) && released().Match(start)
 	}
+	if isScript {
+		s.frontMatterIn(text)
+	}
 	if kinds == nil && !slices.Contains(dataEndings, extension) || isLibrary(text[:min(len(text), 2*headSize)]) {
 		return
+	}
+	if isScript && kinds != nil {
+		s.scriptFields(text)
 	}
 	if found := accountsIn(text, inSource); found != nil {
 		s.perhaps(found...)

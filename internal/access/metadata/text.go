@@ -172,6 +172,16 @@ func (s *search) text(name, extension string, head []byte, content *io.SectionRe
 		s.encodedFiles(rest)
 		s.officeProperties(rest)
 		s.xmlAuthors(rest)
+		if !markdown {
+			for script := range after(rest, "<script") {
+				script, _, _ = bytes.Cut(script[:min(len(script), reach)], []byte("</script"))
+				if s.left -= len(script); s.spent() {
+					break
+				}
+				s.frontMatterIn(script)
+				s.scriptFields(script)
+			}
+		}
 	} else {
 		s.source(extension, rest)
 	}
