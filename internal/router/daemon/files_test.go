@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +21,36 @@ func TestStoredSamplesOpen(t *testing.T) {
 	check(t, v.load(filepath.Join("testdata", volumeFile)))
 	if mark.stored.Load() != 1799150400 || v.months["2026-12"] != 481e9 {
 		t.Errorf("got %d and %v", mark.stored.Load(), v.months)
+	}
+}
+
+func TestADamagedFileIsReadFromItsSpare(t *testing.T) {
+	long.Test(t)
+	dir := newDir(t)
+	run := func() error {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		return Run(ctx, dir.Path(""), Options{Ready: func(*Daemon) { stop() }})
+	}
+	check(t, run())
+	check(t, storeJSON(dir.Path(earlyFile), int64(1799150400)))
+	check(t, storeJSON(dir.Path(volumeFile), map[string]uint64{"2026-12": 481e9}))
+	guards, err := readHiding(dir)
+	check(t, err)
+	for _, name := range irreplaceable[1:] { // a router with no friend has drawn no guards
+		check(t, os.WriteFile(dir.Path(name), make([]byte, 99), 0o600))
+	}
+	kept, err := readHiding(dir)
+	mark, _ := loadJSON[int64](dir.Path(earlyFile))
+	months, _ := loadJSON[map[string]uint64](dir.Path(volumeFile))
+	if err != nil || !bytes.Equal(kept, guards) || mark != 1799150400 || months["2026-12"] != 481e9 {
+		t.Errorf("got %x for %x, %d and %v: %v", kept, guards, mark, months, err)
+	}
+	check(t, run())
+
+	check(t, os.Remove(dir.Path(hidingFile)))
+	if kept, err := readHiding(dir); kept != nil || err != nil {
+		t.Errorf("deleting the file draws no new guards: %x, %v", kept, err)
 	}
 }
 
