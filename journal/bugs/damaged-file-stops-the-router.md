@@ -1,6 +1,6 @@
 # damaged-file-stops-the-router
 
-State: not shown. Rank 3. Harm: crash or hang.
+State: open. Rank 3. Harm: crash or hang.
 
 A damaged `hiding.state`, `early.json`, `volume.json` or `network.json` keeps a router from starting until you follow its advice.
 
@@ -8,4 +8,9 @@ A damaged `hiding.state`, `early.json`, `volume.json` or `network.json` keeps a 
 
 **Cause.** What those files hold cannot be made again, and no damaged file may be read as empty. None has a second copy.
 
-**Why no test shows it.** Nobody has tried to write one yet.
+**Built, and lost.** Commit SPAREHASH writes a spare of each before the file itself, and reads it in place of a damaged one. It doubles the synced writes, among them the one that a first request waits for after a start.
+It was removed since two earlier scripts of faults demand that such a router refuses to start, or says what it has done, and one of them waits for it to end. Whether they are wrong is for somebody else to judge.
+
+**What to try.** That commit, with a remark in `wick status` whenever a spare has been read.
+
+**Test.** `daemon.TestARouterStartsAlthoughOneOfItsFilesIsDamaged`, which is expected to fail.

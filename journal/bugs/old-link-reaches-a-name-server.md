@@ -17,4 +17,7 @@ All eight sent it the short form, and none the long one. Seven never touched wic
 
 **Open again.** A later review of the limits, by a model, found a design that has not been tried. wick cannot stop the question, but it can make what has leaked worthless. Each such link could end at a date that its owner is told, with a successor ready, unless the owner keeps it by an explicit step.
 
+**Weighed again, and not built.** No state says which links were ever given out with 63 letters: every link has both forms, and 0.7.0 recorded nothing as it upgraded. Ending all links that are older than this release would shut out readers whose links never leaked.
+A holder sees which form a reader uses, so it could date just those links. That takes a new field of each link, which second routers and old disks must also heed.
+
 **Test.** `tun.TestALinkOfAnEarlierReleaseReachesNoNameServer`, which is expected to fail.

@@ -72,7 +72,7 @@ func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) 
 	}
 	// Without an address, Chromium would only jump to the window's fragment. The dot keeps a path from passing for a host.
 	// The spelling is the browser's own, or the reload would pass for a first request.
-	refresh := "1; url=/." + fetch.PathAndQuery(r)
+	refresh := "; url=/." + fetch.PathAndQuery(r)
 	if reloads && time.Since(page.at) < promptReload {
 		when = stream.AwayAtLast
 	}
@@ -81,17 +81,24 @@ func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) 
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		delete(a.shown, target)
-		if answer.Status != control.StatusAway || !message.IsExcuse(answer.Header) {
+		// A page that has said that it keeps trying goes on, more slowly, while the reader's own router is cut off or busy.
+		isDelayed := reloads && answer.Status == http.StatusGatewayTimeout
+		if answer.Status != control.StatusAway && !isDelayed || !message.IsExcuse(answer.Header) {
 			return
 		}
-		answer.Status = http.StatusServiceUnavailable
+		pause := "1"
+		if isDelayed {
+			pause = "15"
+		} else {
+			answer.Status = http.StatusServiceUnavailable
+		}
 		answer.Header.Set("Cache-Control", "no-store")
 		if a.shown == nil {
 			a.shown = map[string]awayPage{}
 		}
 		if len(a.shown) < mostVisits && !anotherUsers(r) {
 			a.shown[target] = awayPage{time.Now(), first}
-			answer.Header.Set("Refresh", refresh)
+			answer.Header.Set("Refresh", pause+refresh)
 		}
 	}
 }

@@ -109,3 +109,19 @@ func TestAWaitingPageKeepsItsAddressAsTheBrowserSpeltIt(t *testing.T) {
 		t.Errorf("it goes on to %q", header.Get("Refresh"))
 	}
 }
+
+func TestAWaitingPageKeepsTryingWhileTheReadersRouterIsCutOff(t *testing.T) {
+	var pages awayPages
+	try := func(status int) string {
+		r := httptest.NewRequest(http.MethodGet, "http://"+other+"/a", nil)
+		r.Header.Set("Upgrade-Insecure-Requests", "1")
+		edit, answer := pages.ask(r, func(*http.Request) bool { return false }), httptest.NewRecorder()
+		message.Excuse(answer, "not now", status)
+		edit(&fetch.Answer{Status: answer.Code, Header: answer.Header()})
+		return answer.Header().Get("Refresh")
+	}
+	const cutOff, slowly = http.StatusGatewayTimeout, "15; url=/./a"
+	if got := []string{try(cutOff), try(control.StatusAway), try(cutOff), try(cutOff)}; !slices.Equal(got, []string{"", "1; url=/./a", slowly, slowly}) {
+		t.Errorf("the page goes on by %q", got)
+	}
+}

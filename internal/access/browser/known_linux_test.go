@@ -22,6 +22,15 @@ func TestASitesOwnFormIsNamedWithoutACookieOrTheExtension(t *testing.T) {
 	knownbug.Expect(t, "chromium-fails-at-some-sites", breach)
 }
 
+func TestAPageThatAFormHasOpenedIsNotShownItsLink(t *testing.T) {
+	g, _ := visitedDiary(t, diary)
+	var breach error
+	if status, _, _ := ask(t, g.address, "POST http://"+diary+"/"+opensWindow); status == http.StatusOK {
+		breach = errors.New("the program's page is shown at the link, which its scripts can read")
+	}
+	knownbug.Expect(t, "link-in-a-body", breach)
+}
+
 // A launcher that stays, as Flatpak's does, leaves wick as little say as macOS and Windows do.
 func TestNoRequestWaitsInAChromiumBehindALauncher(t *testing.T) {
 	var breach error

@@ -14,6 +14,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 var allArchived = []string{"a.txt", "b.txt", "scans/", "scans/c.txt"}
@@ -263,6 +264,20 @@ func TestAFolderThatHasLostMostFilesWhileItsRouterWasOffDeletesNone(t *testing.T
 		expectStatus(t, h, map[string]int{"/a.txt": map[int]int{1: 404, 2: 503}[gone]}) // before any other scan
 		expectEdition(t, h, want...)
 	}
+}
+
+// Whoever deletes a file changes its directory's time, and a damaged disk need not.
+func TestAFileThatVanishesWithoutATraceIsNoDeletion(t *testing.T) {
+	h := published(t, t.TempDir())
+	before, err := os.Stat(h.Path)
+	must(t, err)
+	must(t, os.Remove(filepath.Join(h.Path, archived[0])))
+	must(t, os.Chtimes(h.Path, before.ModTime(), before.ModTime()))
+	var breach error
+	if get(restarted(h), "/"+archived[0]).Code == 404 {
+		breach = errors.New("readers are told that there is no such file")
+	}
+	knownbug.Expect(t, "vanished-files-pass-for-deletions", breach)
 }
 
 func TestFilesThatAreHeldBackAtAStartAreNoLoss(t *testing.T) {

@@ -128,12 +128,9 @@ func (s site) HearsFromASecond() bool {
 	return slices.ContainsFunc(s.status.Holders, func(h control.Holder) bool { return h.Step != control.Away && h.Step != control.Invited })
 }
 
-// Revoking counts the revoked links that another router may still accept.
-func (s site) Revoking() int {
-	if s.status.Untold == 0 && slices.ContainsFunc(s.status.Holders, func(h control.Holder) bool { return h.Unwarned }) {
-		return 1
-	}
-	return s.status.Untold
+// IsRevoking reports whether another router may still accept a link that has been revoked.
+func (s site) IsRevoking() bool {
+	return s.status.Untold > 0 || slices.ContainsFunc(s.status.Holders, func(h control.Holder) bool { return h.Unwarned })
 }
 
 // WasInbox reports whether the site's links have been given to senders, who must not get a folder to read.

@@ -121,6 +121,7 @@ func TestFieldsThatAGeneratorHasCopiedIntoAScriptAreFound(t *testing.T) {
 		{"main.js", `/*! MIT licence */ let a={frontMatter:{location:"Varna"}}`}:                                              {Place: true},
 		{"a.js", `export const a={title:"Tides",author:"Ada Quill"}`}:                                                         {Author: true},
 		{"a.html", `<script>push([1,"{\"authors\":[{\"name\":\"Ada Quill\"}]}"])</script>`}:                                   {Author: true},
+		{"lamps.js", `t.exports={name:"lamps",version:"8.0.0",author:"Jo Real"}`}:                                             {},
 		{"b.js", `a={frontmatter:{}};b={location:"top",author:"",coauthor:"Any"};c=e.frontmatter;d={author:post.author}`}:     {},
 	} {
 		if got := find(file[0], file[1]); got != want {

@@ -10,6 +10,8 @@ import (
 var (
 	// scriptAuthor follows the key "author", and has a name for its value.
 	scriptAuthor = lazily(`\As?(?:_?[nN]ame)?\\*["']?\s*:\s*(\[\s*)?(?:\{\s*\\*["']?name\\*["']?\s*:\s*)?\\*["']([\p{Lu}\p{Lo}][^"\\\n]*?)\\*["']\s*[,}\]]`)
+	// packageStart is in the description of a library, which a bundle may have, and whose author is a stranger.
+	packageStart = lazily(`\bname"?:\s*"[@a-z][^"]*",\s*"?version"?:\s*"\d|\brepository"?:\s*\{`)
 	// matterStart follows the word "matter", and leads to the object that has a page's fields.
 	matterStart = lazily(`\A\\*["']?\s*[:=]\s*\{`)
 )
@@ -23,7 +25,7 @@ func (s *search) scriptFields(script []byte) {
 		} else if len(before) == 0 || !strings.Contains("\"'{, \t\n", string(before[len(before)-1:])) {
 			continue
 		}
-		if found := scriptAuthor().FindSubmatch(rest[:min(len(rest), 2*MaxName)]); found != nil {
+		if found := scriptAuthor().FindSubmatch(rest[:min(len(rest), 2*MaxName)]); found != nil && !packageStart().Match(before[max(0, len(before)-valueReach):]) {
 			s.author(string(found[2]))
 			s.Unnamed = s.Unnamed || len(found[1]) > 0 && !bytes.HasSuffix(found[0], []byte("]")) // the list goes on
 		}

@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 	archive "lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/internal/router/upgrade"
 )
@@ -30,14 +31,16 @@ func (d *Daemon) loadCounts() error {
 // readHiding returns the node's stored state, or nil before its first start.
 func readHiding(dir *home.Dir) ([]byte, error) {
 	path := dir.Path(hidingFile)
-	return loadOrSpare(path, func(state []byte) ([]byte, error) {
-		switch err := node.CheckState(state); {
-		case errors.Is(err, node.ErrDamagedState):
-			// Not ours to shrug off: every new guard is one more stranger who learns something.
-			return nil, fmt.Errorf("%s: %w: put back a copy, or delete it to draw new guards", path, err)
-		case err != nil:
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		return state, nil
-	})
+	state, err := store.ReadOptional(path)
+	if err != nil {
+		return nil, err
+	}
+	switch err := node.CheckState(state); {
+	case errors.Is(err, node.ErrDamagedState):
+		// Not ours to shrug off: every new guard is one more stranger who learns something.
+		return nil, fmt.Errorf("%s: %w: put back a copy, or delete it to draw new guards", path, err)
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return state, nil
 }

@@ -23,7 +23,7 @@ func leaveOtherNetwork(dir *home.Dir, network string) error {
 		return err
 	}
 	// The new name must not reach the disk before the removals do.
-	if err := disk.Remove(dir.Path(""), archiveFile, hidingFile+spareEnding, hidingFile); err != nil {
+	if err := disk.Remove(dir.Path(""), archiveFile, hidingFile); err != nil {
 		return err
 	}
 	return storeJSON(dir.Path(networkFile), network)

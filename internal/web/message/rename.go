@@ -29,12 +29,12 @@ var (
 )
 
 // Rename returns the Edit for the answers of a site that was told the host name told, where its reader
-// knows it as known. Subdomains stay. It changes the name only where that is a host: anywhere
+// knows it as known. Subdomains and a final dot stay. It changes the name only where that is a host: anywhere
 // else, such as in the query of another site's address, it would give a secret link away.
 func Rename(told, known string) Edit {
 	return editHosts(told, func(_, host, port string) string {
-		if strings.HasSuffix("."+strings.ToLower(host), "."+told) {
-			host = host[:len(host)-len(told)] + known
+		if name := strings.TrimSuffix(host, "."); strings.HasSuffix("."+strings.ToLower(name), "."+told) {
+			host = name[:len(name)-len(told)] + known + host[len(name):]
 		}
 		return host + port
 	})

@@ -11,7 +11,7 @@ var renamings = []string{
 	"Location: http://#", "Location: //7.#:81/a?b=http://!/", "Content-Location: HTTP://#?a", "Hx-Redirect: http://#/a",
 	"Location: http://other.wick/?http://!", "Location: http://!@other.wick/", "Location: http://!:80@other.wick/",
 	"Location: http://!.other.wick/", "Location: http://x!/", "Location: /!/", "Location: mailto://!",
-	"Access-Control-Allow-Origin: http://#",
+	"Access-Control-Allow-Origin: http://#", "Location: http://#./a", "Set-Cookie: a=b; Domain=#.", "Location: http://!../",
 	"Set-Cookie: a=!; Path=/!; Domain=#", "Set-Cookie: domain=!;DOMAIN = .#; HttpOnly", "Set-Cookie: a=http://!/; Domain=!.other.wick",
 	"Refresh: 3; URL='http://#'", "Refresh: 0;http://#/a", "Refresh: 0; url=http://other.wick/?0;url=http://!/",
 	`Link: <http://#/a.css>; rel=preload; title="!", <//#>; rel=next`, "Link: <http://other.wick/?<http://!/>; rel=preload",
