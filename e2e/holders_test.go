@@ -438,7 +438,7 @@ func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 			w.fails(stranger, "invitation was withdrawn", "holder", "join", withdrawn, w.TempDir(), "--wait", "3s")
 			fresh := filepath.Join(w.TempDir(), "copy")
 			w.fails(stranger, refusal, "holder", "join", used, fresh, "--wait", "3s")
-			if _, err := os.Stat(fresh); err == nil {
+			if _, err := os.Stat(fresh); err == nil && !pagesLost { // without an answer, the router keeps trying
 				t.Error("a refused invitation has left its folder")
 			}
 			if friends := w.run(first, "friend", "list"); slices.ContainsFunc(w.status(first).Friends, func(f control.Friend) bool { return f.Name == w.mesh[1].Name }) {

@@ -57,7 +57,7 @@ func (p *Page) sendUpload(ctx context.Context, form url.Values, name string, fil
 	// The member's word is for what the page has shown of this file, and not for the next one that she chooses.
 	if shown := fmt.Sprintf("%.16x", sha256.Sum256([]byte(name+"/"+traces.String()))); err == nil && traces != (metadata.Traces{}) && form.Get("allow") != shown {
 		again.Set("names", shown)
-		err = errors.New("Nothing was sent, since " + name + " names " + traces.String() + ".\nClean it, or choose it again and agree to send it as it is") //nolint:staticcheck // the page shows it
+		err = errors.New("Nothing was sent, since " + name + " names " + traces.String() + ".\nClean it, or choose it again and agree to send it as it is")
 	}
 	if err != nil {
 		discard()

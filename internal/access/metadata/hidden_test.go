@@ -113,6 +113,10 @@ func TestOneWordOfANameInTheMiddleOfACommentIsFound(t *testing.T) {
 			t.Errorf("%s with %.60q is served", file[0], file[1])
 		}
 	}
+	asMember(t, "Max White", "Will Page")
+	if got := find("a.css", "/* Whitespace */ /* Pager */ /* white on the page */"); got != (Traces{}) {
+		t.Errorf("words that only begin like a name give %#v", got)
+	}
 }
 
 func TestFieldsThatAGeneratorHasCopiedIntoAScriptAreFound(t *testing.T) {

@@ -74,7 +74,7 @@ func (s *search) memberInRemark(text []byte) {
 		word := plain[place.From:place.To]
 		first, _ := utf8.DecodeRuneInString(word)
 		isOrdinary := labels()[strings.ToLower(word)] || unicode.IsLower(first) && utf8.RuneCountInString(word) < shortestSurname
-		if !isOrdinary && !place.IsAmongSigns(plain) && people.Named(word).In(place.Name) != nil { // and not Pager for Page
+		if !isOrdinary && !place.IsAmongSigns(plain) && people.Named(word).PartsIn(place.Name) != nil { // and not Pager for Page
 			s.perhaps(place.Name)
 		}
 	}

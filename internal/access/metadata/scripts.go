@@ -1,9 +1,6 @@
 package metadata
 
-import (
-	"bytes"
-	"strings"
-)
+import "bytes"
 
 // Generators copy a page's fields into its script, as an object or as JSON within a text.
 
@@ -22,7 +19,7 @@ func (s *search) scriptFields(script []byte) {
 		before := script[:len(script)-len(rest)-len("author")]
 		if s.left -= MaxName; s.spent() {
 			return
-		} else if len(before) == 0 || !strings.Contains("\"'{, \t\n", string(before[len(before)-1:])) {
+		} else if len(before) == 0 || !bytes.ContainsAny(before[len(before)-1:], "\"'{, \t\n") {
 			continue
 		}
 		if found := scriptAuthor().FindSubmatch(rest[:min(len(rest), 2*MaxName)]); found != nil && !packageStart().Match(before[max(0, len(before)-valueReach):]) {
@@ -51,9 +48,10 @@ func objectAt(text []byte) []byte {
 	const longest = 8 * valueReach
 	depth := 0
 	for at, c := range text[:min(len(text), longest)] {
-		if c == '{' {
+		switch c {
+		case '{':
 			depth++
-		} else if c == '}' {
+		case '}':
 			if depth--; depth == 0 {
 				return text[:at+1]
 			}
