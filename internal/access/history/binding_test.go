@@ -130,6 +130,56 @@ func TestALargeVersionThatIsSealedHollowGetsItsTextBeforeAnErasureTakesThat(t *t
 	}
 }
 
+// A crash or a full disk can leave a version in the ledger once its file has gone. It is then sealed again, with no text.
+func TestAVersionThatIsSealedTwiceStillGivesItsTextToAHollowOne(t *testing.T) {
+	long.Test(t)
+	film := strings.Repeat("the only cut ", largestTwin/10)
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		then := s.put(files{"novel": film})
+		s.put(files{"telling": film}, "novel")
+		f.skip(SealDays+2, true)
+		s.put(nil, "telling")
+		ledger := filepath.Join(f.folder, filepath.Dir(mirror.OrdersFile), time.Now().UTC().Format(time.DateOnly))
+		lines, err := os.ReadFile(ledger)
+		must(s, err)
+		f.skip(SealDays+2, true)
+		for range 20 { // the sealed files are in no order
+			f.stop()
+			must(s, os.WriteFile(ledger, lines, 0o600))
+			f.skip(1, true)
+		}
+		s.order("telling", false, f)
+		f.skip(ErasureDays+1, true)
+		f.expectNoTrace("telling")
+		if _, got := s.restore(then, s.key()); got["novel"] != film {
+			s.Error("the novel is lost")
+		}
+	})
+}
+
+func TestAVersionThatCannotBeSealedYetKeepsTheTextThatItShares(t *testing.T) {
+	long.Test(t)
+	film := strings.Repeat("the only cut ", largestTwin/10)
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		then := s.put(files{"novel": film})
+		s.put(files{"telling": film}, "novel")
+		obstacle := filepath.Join(f.folder, (&bin{keeper: f.Keeper}).sealedFolder(""), then.UTC().Format(time.DateOnly))
+		must(s, errors.Join(os.MkdirAll(filepath.Dir(obstacle), 0o700), os.WriteFile(obstacle, nil, 0o600)))
+		f.skip(1, true)
+		s.put(nil, "telling")
+		f.skip(SealDays+2, true)
+		must(s, os.Remove(obstacle))
+		f.skip(1, true)
+		s.order("telling", false, f)
+		f.skip(ErasureDays+1, true)
+		if _, got := s.restore(then, s.key()); got["novel"] != film {
+			s.Error("the novel is lost")
+		}
+	})
+}
+
 func sizeOf(folder string) (size int) {
 	_ = filepath.Walk(folder, func(_ string, info os.FileInfo, err error) error { // this returns no error
 		if err == nil && !info.IsDir() {

@@ -41,39 +41,62 @@ func afterLabel(path string, use func(io.Reader) error) error {
 	return use(rest)
 }
 
-// needOf returns the zero need for a version that has its content, or was sealed by release 0.7.0.
-func needOf(l label) (n need, _ error) {
-	if !l.known || l.Size <= largestTwin {
-		return n, nil
-	}
-	err := afterLabel(l.path, func(rest io.Reader) error {
-		line, err := io.ReadAll(io.LimitReader(rest, longestHead))
-		if _, other := fmt.Sscanf(string(line), needLayout, &n.id, &n.head); other != nil {
-			n = need{}
+// hollows are what the large sealed versions have in place of their texts, or as those.
+// A version is sealed again if a crash has left it in the ledger, so one ID can have several files, of which some have nothing.
+type hollows struct {
+	needs  map[string]need     // by the sealed file's name
+	needed map[uint64][]uint64 // what the files of each version need
+	texts  map[uint64]string   // where a file of each version lies that has its text
+}
+
+// hollowsOf passes over what release 0.7.0 has sealed.
+func hollowsOf(sealed []label) (hollows, error) {
+	h := hollows{map[string]need{}, map[uint64][]uint64{}, map[uint64]string{}}
+	for _, l := range sealed {
+		if !l.known || l.Size <= largestTwin {
+			continue
 		}
-		return err
-	})
-	return n, err
+		var start []byte
+		if err := afterLabel(l.path, func(rest io.Reader) (err error) {
+			start, err = io.ReadAll(io.LimitReader(rest, longestHead))
+			return err
+		}); err != nil {
+			return h, fmt.Errorf("the sealed version %s cannot be read: %w", l.name, cmp.Or(errors.Unwrap(err), err))
+		}
+		var n need
+		if _, other := fmt.Sscanf(string(start), needLayout, &n.id, &n.head); other == nil {
+			h.needs[l.name], h.needed[l.id] = n, append(h.needed[l.id], n.id)
+		} else if len(start) > 0 {
+			h.texts[l.id] = l.path
+		}
+	}
+	return h, nil
+}
+
+// find follows the needs from a version to its text, which lies at a place in the copy or in a sealed file. Both are "" if it is lost.
+func (h hollows) find(inv inventory, id uint64) (place, sealed string) {
+	ids := []uint64{id}
+	for i := 0; i < len(ids) && place == "" && sealed == ""; i++ {
+		place, sealed = inv.placeOfText(ids[i]), h.texts[ids[i]]
+		for _, next := range h.needed[ids[i]] {
+			if !slices.Contains(ids, next) {
+				ids = append(ids, next)
+			}
+		}
+	}
+	return place, sealed
 }
 
 // fillHollows gives their texts to the sealed versions that stay, and that need one which goes.
 func (b *bin) fillHollows(inv inventory, takes Set) error {
-	needs := map[uint64]need{}
-	for _, l := range inv.sealed {
-		n, err := needOf(l)
-		if err != nil {
-			return fmt.Errorf("the sealed version %s cannot be read: %w", l.name, cmp.Or(errors.Unwrap(err), err))
-		} else if n.id != 0 {
-			needs[l.id] = n
-		}
+	h, err := hollowsOf(inv.sealed)
+	if err != nil {
+		return err
 	}
 	for _, l := range inv.sealed {
-		if n := needs[l.id]; n.id != 0 && takes.Has(n.id) && !takes.Has(l.id) {
-			giver := n.id
-			for range needs { // which bounds a chain of renames
-				giver = cmp.Or(needs[giver].id, giver)
-			}
-			if err := b.fill(inv, l, n.head, giver); err != nil {
+		if n, needs := h.needs[l.name]; needs && takes.Has(n.id) && !takes.Has(l.id) {
+			place, sealed := h.find(inv, n.id)
+			if err := b.fill(l, n.head, place, sealed); err != nil {
 				return fmt.Errorf("it cannot keep the text of the sealed version %s apart: %w", l.name, cmp.Or(errors.Unwrap(err), err))
 			}
 		}
@@ -81,22 +104,21 @@ func (b *bin) fillHollows(inv inventory, takes Set) error {
 	return nil
 }
 
-// fill seals a hollow version anew, with another's text. It does nothing if the copy has lost that already.
-func (b *bin) fill(inv inventory, hollow label, head string, giver uint64) error {
+// fill seals a hollow version anew, with the text that find has found. It does nothing if there is none.
+func (b *bin) fill(hollow label, head, place, sealed string) error {
+	if place == "" && sealed == "" {
+		return nil
+	}
 	root, err := os.OpenRoot(b.folder)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	var content func(io.Writer) error
-	if place := inv.placeOfText(giver); place != "" {
-		content = func(w io.Writer) error { return b.encryptFile(w, root, place) }
-	} else if at := slices.IndexFunc(inv.sealed, func(l label) bool { return l.id == giver }); at >= 0 {
-		content = func(w io.Writer) error {
-			return afterLabel(inv.sealed[at].path, func(sealed io.Reader) error { _, err := io.Copy(w, sealed); return err })
+	content := func(w io.Writer) error {
+		if place != "" {
+			return b.encryptFile(w, root, place)
 		}
-	} else {
-		return nil
+		return afterLabel(sealed, func(text io.Reader) error { _, err := io.Copy(w, text); return err })
 	}
 	_, text, err := readHead(hollow.path)
 	name, outside := filepath.Rel(b.folder, hollow.path)

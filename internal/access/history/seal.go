@@ -200,16 +200,17 @@ func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to ag
 	}
 	twins := twinsOf(c, all, before, known.Erasures)
 	done, folders, days := map[mirror.Version]string{}, map[string]bool{}, map[string]int{}
+	unsealed := map[filelist.Sum]bool{} // the texts of versions that have failed, which may lie only under a later name
 	for v := range all {
 		if more = len(done) == sealedAtOnce; more || ctx.Err() != nil {
 			break
-		} else if v.End == mirror.Current || v.Until.Time >= before || done[v] != "" {
+		} else if v.End == mirror.Current || v.Until.Time >= before || done[v] != "" || unsealed[v.Sum] {
 			continue
 		}
 		folder := b.sealedFolder(v.Disk()) + "/" + time.UnixMilli(max(v.Until.Time, 0)).UTC().Format(time.DateOnly)
 		name := rand.Text()[:26]
 		if failed := sealOne(root, folder+"/"+name, v, twins[v.Sum], labelText(b.keeper.Site, v), to); failed != nil {
-			err = failed
+			err, unsealed[v.Sum] = failed, v.Size > 0 && !c.HasFile(v)
 			continue
 		}
 		days[path.Base(folder)]++
