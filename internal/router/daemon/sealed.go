@@ -62,6 +62,13 @@ func (r siteRouter) HeardFriends() bool {
 	return r.d.sealing.Heard(r.d.node)
 }
 
+// HeardAllFriends implements holders.Router.
+func (r siteRouter) HeardAllFriends() bool {
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
+	return r.d.sealing.HeardAll(r.d.state.Friends)
+}
+
 // WaitMarked implements holders.Router.
 func (r siteRouter) WaitMarked(ctx context.Context, friends []home.Key) error {
 	return r.d.sealing.WaitMarked(ctx, friends)

@@ -23,6 +23,7 @@ func (s First) start(b *home.Block) {
 	s.asksFriends = s.Unconfirmed()
 	s.SetUnconfirmed(s.Unconfirmed() && (s.Awaiting || len(s.Awaited) > 0))
 	s.Lead(b)
+	s.inherited = s.Vector()
 }
 
 func (s First) step() {

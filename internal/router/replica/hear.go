@@ -117,7 +117,7 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.mergedAt = s.Now
 	}
 	// The first holder does not know that this one has any signpost among that, and may count on one that has stopped it.
-	if news && (theirs.HearsFirst || !m.WithFirst && (before.Behind() || !s.Edition().HasSignpostsOf(s.Vector(), before.Vector()))) {
+	if news && (theirs.HearsFirst || !m.WithFirst && before.Behind()) {
 		s.LoseTouch()
 	}
 	if m.WithFirst || news { // a follower that has just returned calls all changes firm

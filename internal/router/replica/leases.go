@@ -201,7 +201,8 @@ func (s First) keepReceipts(followers []home.Key) {
 		if r.terms != terms {
 			r = receipt{terms: terms}
 		}
-		if r.asOf.IsZero() && s.signpostID != noSignpost && s.signpostID == s.savedPost && s.needsSignpost(key) {
+		dueAgain := !s.outlastsNotices(r.asOf) && s.outlastsNotices(s.Now)
+		if (r.asOf.IsZero() || dueAgain) && s.signpostID != noSignpost && s.signpostID == s.savedPost && s.needsSignpost(key) {
 			r.take(s.Now, s.askArbiters(key, s.question(key), s.panelOf(key).Doors))
 		} else {
 			r.unheard, r.tooOld = time.Time{}, false

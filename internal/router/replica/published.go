@@ -69,17 +69,15 @@ func (s First) publishedBut(one home.Key) edition.Vector {
 
 // Reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
 func (s First) Reached(key home.Key) edition.Vector {
-	changes, one, m := s.Has(nameOf(key)), []home.Key{key}, s.With(key)
-	if s.signpostID != s.savedPost || !s.hearsRecords(key) {
-		return changes
-	} else if !s.Fresh(m) && slices.Contains(s.silent, key) && s.told(one, s.Vector()) {
+	changes := s.Has(nameOf(key))
+	switch m, told := s.With(key), s.told([]home.Key{key}, s.Vector()); {
+	case s.signpostID != s.savedPost || !s.hearsRecords(key):
+	case told && s.Fresh(m): // it may have merged the signpost, which then does not stop it
+		return changes.With(m.Theirs().Firm...).With(s.dates.late...)
+	case told && slices.Contains(s.silent, key):
 		return s.Vector()
-	}
-	if s.Posted.ID == s.signpostID && s.told(one, s.Posted.Seen) { // whether or not later changes need another
-		changes = changes.With(s.Posted.Seen.Within(s.dates.late)...)
-	}
-	if s.Fresh(m) && s.told(one, m.Theirs().Firm) { // after a crash, the signpost stops it
-		changes = changes.With(m.Theirs().Firm...)
+	case s.Posted.ID == s.signpostID && s.stops([]home.Key{key}, s.Posted.Seen): // whether or not later changes need another
+		return changes.With(s.Posted.Seen.Within(s.dates.late)...)
 	}
 	return changes
 }
@@ -89,7 +87,13 @@ func (s First) noteSilent(away []home.Key) {
 	if len(away) > 0 && (s.isGiven(mergedLabel) || s.isGiven(passedLabel)) {
 		away = nil
 	}
-	away = slices.DeleteFunc(slices.Clone(away), func(key home.Key) bool { return !s.outlastsPings(key) })
+	away = slices.DeleteFunc(slices.Clone(away), func(key home.Key) bool {
+		asOf := s.receipts[key].asOf
+		if s.panelOf(key).Waived {
+			asOf = s.Now
+		}
+		return !s.outlastsPings(key) || !s.outlastsNotices(asOf)
+	})
 	if !slices.Equal(s.silent, away) {
 		s.silent = away
 		s.changed()

@@ -25,7 +25,7 @@ func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
 	}
 	if theirs := m.Told; theirs != nil {
 		t.sent = t.sent.With(theirs.Seen...)
-		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && (!s.Leads() || s.AsFirst().hasMergedAll(m) && s.AsFirst().mayHand(m)) {
+		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && (!s.Leads() || s.AsFirst().hasMergedAll(m) && s.AsFirst().mayHand(m.Key)) {
 			next.Differs, next.Difference, t.sent = true, s.Edition().Since(t.sent), t.sent.With(ours.Seen...)
 		}
 	}
@@ -83,8 +83,7 @@ func (s Follower) position(m *Meeting, ours *Position) {
 		}
 		return
 	}
-	ours.Firm, ours.Trust, ours.Panels, ours.HearsFirst = s.firm, s.Acknowledged(), s.Panels, s.WithFirst() != nil
-	ours.Serving = ours.Serving && !s.AwaitsTrust() // or another would pass a signpost that is about to stop this one
+	ours.Firm, ours.Trust, ours.Panels, ours.HearsFirst = s.firm, s.Acknowledged(), s.Panels, s.hearsFirst()
 	ours.Ready = s.ready()
 	ours.Published = s.showing().Within(ours.Ready) // the first holder's word leaves out this follower itself
 	ours.Shown = ours.Published
