@@ -36,7 +36,7 @@ That counts both directions with IPv6 headers, less an idle period of the same l
 - A follower that runs, but cannot hear its first holder, holds an edit or a revocation up for as long as its lease lasts. That is up to 10.5 s, where it was 3.
 - After a first holder's start, a signpost from before stands for new edits after 16 s, where it was 13.
 - A follower publishes past another, without the first holder, after 20 s, where it was 13.
-- Doors and followers of 0.7.0 cannot give the evidence. Sites wait, and the status says why. A follower that has not been met since the first holder's upgrade is taken to ask.
+- Doors and followers of 0.7.0 cannot give the evidence. Sites wait, and the status says why. A follower that has not been met since the first holder's upgrade was at first taken to ask, [which was wrong](bugs/upgraded-first-forgets-its-old-follower.md).
   A door shows its age by its answer, so it needs no bit in its beacon. Followers do not yet prefer arbiters that can answer.
 - An arbiter learns a lasting token, the direction of a guard, which throwaway addresses belong together, and their number to within a factor of two. One that also reads the site could match a signpost to an edit by its time.
   The guard learns the list of arbiters, and when its guest is apart from the other holder. Visitors cause no question, unless one is the first on a new leg. All this is from reading, since the simulator has no followers.

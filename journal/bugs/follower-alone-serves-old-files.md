@@ -1,9 +1,8 @@
 # follower-alone-serves-old-files
 
-State: open. Rank 1. Harm: wrong answer.
+State: limit. Rank 1. Harm: wrong answer.
 
-A second router that serves alone has the last *published* files, and cannot know of an edit that no reader has seen, as one made while the first router was off. Nor can it know of news that one of its arbiters denies.
-One that has just started also serves those files if it cannot reach the others for 5 seconds.
+A second router that serves alone has the last *published* files, and cannot know of an edit that no reader has seen, as one made while the first router was off.
 
 **Found by.** The audit, in its plan `followers`.
 
@@ -31,9 +30,9 @@ Neither holder need ask for a record. Each could reconcile its whole directory w
 So withholding on the way has a price and is no impossibility: up to 15 flows from each holder just when the other goes away, which would mark both to those doors. That was argued, and not built.
 What stands is a hostile arbiter. Two majorities may share only that one, and doors cost nothing, so no larger quorum bounds their share. An honest arbiter [on an old disk](arbiter-on-an-old-disk-votes.md) does the same, if nothing shows that the disk is old.
 
-**Withheld news is no longer part of this.** [Arbiters now answer](../arbiters-that-answer.md), so a router in between can only stop a follower. What stands is an edit that no reader has seen, and an arbiter that lies.
+**Withheld news is no longer part of this.** [Arbiters now answer](../arbiters-that-answer.md), so a router in between can only stop a follower. What stands is an edit that no reader has seen, and [an arbiter that lies](lying-arbiter-frees-a-follower.md), which has its own entry.
 
-**A fourth attempt, and the argument as it stands.** A fifth model sought a fix for the edit that no reader has seen, and found none. This is for somebody else to refute.
+**A fourth attempt, and the argument as it stands.** A fifth model sought a fix for the edit that no reader has seen, and found none.
 
 1. The promises have a follower serve while its first router is off. Take a run in which it does, and gives the page P at some time.
 2. Take the same run, but have the member save Q over P a minute earlier, on the computer whose router is off or cut off. No byte leaves that computer in either run.
@@ -50,7 +49,17 @@ So only the second step can be attacked, and these ways do not.
 
 In both runs every reader has had P throughout, and wick has told nobody that Q is published. So no confirmed write is lost and no reader sees the site go back. What is broken is the 15 s for copying, counted from a save that no router has seen.
 
-For a lying arbiter, quorums that share two arbiters would outvote one liar. With the usual three arbiters, one side would then need all of them, so one that is off stops either edits or the follower. Two liars would pass as before, and doors cost nothing. That was argued, and not built.
+**A review of that argument.** A sixth model, which had not written it, tried to refute it and could not.
+
+| Attack | Why it fails |
+| --- | --- |
+| The first step: a follower need not serve alone | That is the lease above, which was built. The promise that a folder stays up while any of its routers does would go |
+| A follower could stop some time after the last word | The edit can come a second after that word, so any time over 15 s has the same case, and a shorter one is that lease |
+| An orderly stop could lock the folder, and a crash could stop the follower | A follower is there for crashes and cut lines. Editors also replace files whatever their mode |
+| A node with an old disk must catch up before it answers | The follower's disk is not old: it has all that any router has stored, or has told a reader or the member. If it was put back, it waits |
+| The first router is running, but cut off | It then shows the edit to nobody, on its own side too, and the status says that the follower holds it back |
+
+Every edit that a reader or a status has confirmed is covered by [the rule for publishing](../publishing-a-change.md), so this part is a limit.
 
 **Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 

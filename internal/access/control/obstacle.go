@@ -8,6 +8,7 @@ const (
 	ArbitersAway      Obstacle = "arbiters-away"
 	ArbitersDisagree  Obstacle = "arbiters-disagree"
 	ArbitersTooOld    Obstacle = "arbiters-too-old"
+	ArbitersUnknown   Obstacle = "arbiters-unknown"
 	FollowerTooOld    Obstacle = "second-router-too-old"
 	FollowerOverruled Obstacle = "second-router-confirmed"
 )
@@ -19,10 +20,12 @@ func (o Obstacle) Explain(name string) string {
 		return "Most of the mesh's steadiest routers are out of reach"
 	case ArbitersTooOld:
 		return "Too many of the mesh's steadiest routers run a release that cannot confirm the news"
+	case ArbitersUnknown:
+		return "This router's disk is too old to know which of the mesh's routers " + name + " asks for the news"
 	case FollowerOverruled:
 		return `After "wick confirm" on a second router, ` + name + " may be serving without the news"
 	case FollowerTooOld:
-		return name + " runs a release that does not make sure of the news before it serves"
+		return name + " may run a release that does not make sure of the news before it serves"
 	}
 	return "Most of the mesh's steadiest routers have yet to confirm the news"
 }

@@ -168,6 +168,9 @@ func (h *Holder) AllAcknowledged() bool {
 	return h.mayTrust() && h.edition.HasSignpostsOf(h.edition.Vector(), h.trusted)
 }
 
+// AwaitsTrust reports whether a follower serves only because the mesh has yet to show the last signpost that its edition has.
+func (h *Holder) AwaitsTrust() bool { return !h.vouched && h.Acknowledged() && !h.AllAcknowledged() }
+
 // Trusted returns the changes for which the first holder has stored a follower's acknowledgement, and whether it has any.
 func (h *Holder) Trusted() (Vector, bool) { return h.trusted, h.mayTrust() }
 

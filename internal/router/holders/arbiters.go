@@ -149,5 +149,5 @@ func (s *Site) warn(p *period, follower home.Key, w *warning) {
 var obstacles = map[replica.Obstacle]control.Obstacle{
 	replica.ArbitersAway: control.ArbitersAway, replica.ArbitersDisagree: control.ArbitersDisagree,
 	replica.ArbitersTooOld: control.ArbitersTooOld, replica.FollowerTooOld: control.FollowerTooOld,
-	replica.FollowerOverruled: control.FollowerOverruled,
+	replica.FollowerOverruled: control.FollowerOverruled, replica.ArbitersUnknown: control.ArbitersUnknown,
 }

@@ -2,6 +2,7 @@ package holders
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -11,9 +12,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 const allDoors = 1<<meshDoors - 1
@@ -105,6 +108,93 @@ func TestAnOldDisksArbitersYieldNoSecondVersion(t *testing.T) {
 			t.Errorf("readers get %q", got)
 		}
 	})
+}
+
+func TestAnUpgradedFirstHolderPublishesNothingPastAFollowerThatItHasYetToMeet(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		second.stop()
+		first.onDisk()
+		first.stop()
+		old := must(first.Load())
+		notes := replica.NotesOf(&old)
+		notes.TellsOlder = false // as release 0.7.0 has stored them
+		notes.Keep(&old)
+		first.stored = stored{edition: old.AppendUpdate(nil, &edition.Holder{})}
+		first.start().put("later")
+		time.Sleep(time.Minute)
+		if f := first.Followers(first.alive)[0]; first.shows("a.txt") == "later" || f.Obstacle != control.FollowerTooOld {
+			t.Errorf("it shows %q, and says %+v", first.shows("a.txt"), f)
+		}
+		second.start().serves("later")
+		second.stop()
+		first.put("the last")
+		if time.Sleep(time.Minute); first.shows("a.txt") != "the last" {
+			t.Error("it still waits for the follower, once that has shown its release")
+		}
+	})
+}
+
+// The follower has moved to two doors that have joined since the disk was copied, and a split keeps just those from the first holder.
+func TestArbitersThatAreNewerThanAnOldDiskYieldNoSecondVersion(t *testing.T) {
+	const newer = 0b0001_1000
+	for _, noticed := range []bool{true, false} {
+		play(t, func(t *testing.T) {
+			first, second := inStepPair(t)
+			disk := first.onDisk()
+			for _, lost := range []uint32{0b0000_0001, 0b0000_0011} {
+				second.lostDoors.Store(lost)
+				time.Sleep(time.Minute)
+			}
+			first.stop()
+			first.stored = stored{edition: disk.edition, putBack: noticed}
+			first.strangeDoors.Store(newer)
+			part(first, second, allDoors&^newer)
+			if got := versions(first.start(), second); !slices.Equal(got, []string{"one"}) {
+				t.Errorf("readers get %q", got)
+			}
+			if f := first.Followers(first.alive)[0]; !f.HoldsBack || f.Obstacle != control.ArbitersUnknown {
+				t.Errorf("the first holder says %+v", f)
+			}
+		})
+	}
+}
+
+// The folder has the files of the third holder, which a later signpost has stopped. Its own would displace that one in half of the plays.
+func TestAnOldDiskThatLacksTheLastSignpostFreesNoFollower(t *testing.T) {
+	long.Test(t)
+	for round := range 16 {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			disk := first.onDisk() // which has no arbiters
+			second, third := first.invite(), first.invite()
+			second.serves("one")
+			if third.serves("one"); round%2 == 0 {
+				disk = first.onDisk()
+			}
+			first.put("the second")
+			third.serves("the second")
+			time.Sleep(time.Minute)
+			third.stop()
+			records := maps.Clone(first.m.posts)
+			first.put("the last of all")
+			second.serves("the last of all")
+			first.stop()
+			second.stop()
+			first.put("the second")
+			records, first.m.posts = first.m.posts, records // its side of a split has only the earlier ones
+			first.lostDoors.Store(allDoors)
+			first.putBack(disk).start()
+			time.Sleep(time.Minute)
+			first.stop()
+			for at, record := range records {
+				if had := first.m.posts[at]; record.Beats(&had) {
+					first.m.posts[at] = record
+				}
+			}
+			third.start().waits()
+		})
+	}
 }
 
 // No friend gives the snapshot away. The follower has moved one seat, and the mesh splits between the two lists.

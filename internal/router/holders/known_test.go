@@ -267,3 +267,33 @@ func TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied(t *testing.T) {
 	})
 	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
 }
+
+func TestAFollowerServesAloneThoughItsArbitersLeftLongBefore(t *testing.T) {
+	var breach error
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		first.lostDoors.Store(0b0000_0011)
+		second.lostDoors.Store(0b0000_0011)
+		time.Sleep(10 * time.Minute)
+		first.stop()
+		if time.Sleep(time.Minute); !second.takesVisitors() {
+			breach = errors.New(second.describe().Problem)
+		}
+	})
+	knownbug.Expect(t, "lone-follower-needs-confirm", breach)
+}
+
+func TestAFollowerServesAloneWhatAFullFirstHolderHasShown(t *testing.T) {
+	var breach error
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		first.forgetful.Store(true)
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		if time.Sleep(time.Minute); second.shows("a.txt") != "later" {
+			breach = errors.New(second.describe().Problem)
+		}
+	})
+	knownbug.Expect(t, "lone-follower-needs-confirm", breach)
+}

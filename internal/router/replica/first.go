@@ -23,6 +23,7 @@ func (s First) start(b *home.Block) {
 	s.asksFriends = s.Unconfirmed()
 	s.SetUnconfirmed(s.Unconfirmed() && (s.Awaiting || len(s.Awaited) > 0))
 	s.Lead(b)
+	s.presumeOlder()
 	s.inherited = s.Vector()
 }
 
@@ -39,8 +40,11 @@ func (s First) step() {
 	if len(followers) > 0 && s.due(&s.countAt, countEvery) {
 		s.keepReceipts(followers)
 	}
-	s.waited = s.waited || s.vouches && s.hasWaited(followers)
-	if len(followers) > 0 && s.dating && s.record.stage == idle && s.due(&s.lookAt, SignpostEvery) && s.owesSignpost(followers) {
+	if !s.waited && s.vouches && (s.hasWaited(followers) || !s.before(s.Began.Add(StartWait))) {
+		s.waited = true
+		s.changed() // for the visitors who wait
+	}
+	if len(followers) > 0 && s.dating && s.record.stage == idle && s.due(&s.lookAt, SignpostEvery) && s.owesSignpost(followers) && s.mayPostOver(followers) {
 		s.prepare(followers)
 	}
 	s.keepHanded()

@@ -23,6 +23,7 @@ func (s Follower) step() {
 		s.keepNoticed()
 		s.nameArbiters()
 	}
+	s.keepVouching()
 	if s.ServesUnacknowledged() && !s.reachesFirst() && (s.isUnheard() || s.anotherHearsFirst()) {
 		s.LoseTouch()
 		s.changed()
@@ -39,20 +40,6 @@ func (s Follower) step() {
 	}
 	s.keepChanging()
 	s.keepPublished()
-}
-
-func (s Follower) anotherHearsFirst() bool {
-	return s.Meets(func(m *Meeting) bool { return m.hearsFirst })
-}
-
-// isVouchedFor reports whether no follower hears the first holder, and one that the first holder has acknowledged serves this very edition.
-// That one says so only once, which may have been before this one lost touch.
-func (s Follower) isVouchedFor() bool {
-	servesTheSame := func(m *Meeting) bool {
-		theirs := m.Theirs()
-		return !m.WithFirst && m.Merged && s.holds(m.HeardAt, Overdue) && theirs.Serving && theirs.Trust && slices.Equal(theirs.Seen, s.Vector())
-	}
-	return !s.Behind() && !s.Fresh(s.WithFirst()) && !s.anotherHearsFirst() && s.Meets(servesTheSame)
 }
 
 // HasSearched reports whether so many looks in this period are enough to set Searched.

@@ -90,6 +90,7 @@ func (s First) hear(m *Meeting, got *News) (_ Intake, err error) {
 		s.Unlisted = append(slices.Clip(s.Unlisted), m.Key)
 	}
 	s.Unmet = without(s.Unmet, []home.Key{m.Key})
+	s.hearVouched(m, theirs)
 	if got.Differs {
 		s.Rescans++
 	}
@@ -110,6 +111,7 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 	s.show(before.showing().With(theirs.Published...))
 	s.elsewhere = s.elsewhere.With(theirs.Shown...)
 	if m.WithFirst {
+		s.accounted = s.accounted || theirs.Accounted
 		s.away, s.overruled = theirs.Away, s.overruled || s.Passed != home.Key{} || theirs.Waived && !m.Theirs().Waived
 	}
 	news := !before.Vector().Covers(got.Difference.Seen...)
@@ -117,7 +119,7 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.mergedAt = s.Now
 	}
 	// The first holder does not know that this one has any signpost among that, and may count on one that has stopped it.
-	if news && (theirs.HearsFirst || !m.WithFirst && before.Behind()) {
+	if news && (theirs.HearsFirst || !m.WithFirst && (before.Behind() || !s.Edition().HasSignpostsOf(s.Vector(), before.Vector()))) {
 		s.LoseTouch()
 	}
 	if m.WithFirst || news { // a follower that has just returned calls all changes firm

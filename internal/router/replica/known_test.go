@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
@@ -151,11 +152,57 @@ func TestAFollowerThatRestartsAmidAnEditGoesBackToNothingThatWasShown(t *testing
 }
 
 func TestAFollowerThatAnotherHasVouchedForShowsNothingOldAfterAPause(t *testing.T) {
-	var breach error
-	if w := parseStory(t, "2; pause 2 for 30s, 8 events; edit a, 10s; pause 0 for 30s, 5 events; edit a, 2s; pause 2 for 30s, 1 events").play(); w.broken == "forward" {
-		breach = errors.New(w.detail)
+	isSound(t, "2; pause 2 for 30s, 8 events; edit a, 10s; pause 0 for 30s, 5 events; edit a, 2s; pause 2 for 30s, 1 events")
+}
+
+// The first holder returns while that follower hears nothing, and its notice is slow.
+func TestAFirstHolderHearsOfAVouchingBeforeItPublishes(t *testing.T) {
+	for _, voucher := range []string{"", "restart 1, 5s; ", "restore 1, 5s; "} {
+		for _, then := range []string{"0s", "5s", "16s"} {
+			isSound(t, "2; crash 2, 10s; edit a, 16s; stall at 0, 16s; restart 2, 2s; withheld records at 0, 0s; stall at 2, 0s; "+voucher+"no stall at 0, "+then+"; edit a, 30s")
+		}
+	}
+}
+
+// Both followers have the edit and cannot hear each other, so each gives the notice, and the mesh is slow to bring the other's.
+func TestNoticesThatCrossYieldNoSecondVersionHoweverLateTheyAre(t *testing.T) {
+	long.Test(t)
+	for _, heard := range []string{"1 events", "2 events", "3 events", "5 events", "8 events"} {
+		for _, late := range []string{"slow records", "withheld records at 1", "withheld records at 2", "unsaved records at 1", "unsaved records at 2"} {
+			isSound(t, "2; slow copy at 1, 0s; edit a, "+heard+"; stall at 1, 0s; edit a, "+heard+"; stall at 2, 0s; crash 0, 0s; "+late+", 30s")
+		}
+	}
+}
+
+// forwardBreach returns what a world has against the invariant forward, and fails for any other.
+func forwardBreach(t *testing.T, w *world) error {
+	if w.broken == "forward" {
+		return errors.New(w.detail)
 	} else if w.broken != "" {
 		t.Errorf("%s is broken: %s", w.broken, w.detail)
 	}
-	knownbug.Expect(t, "paused-follower-trusts-its-voucher", breach)
+	return nil
+}
+
+// The follower is paused before a friend has the page that would give the snapshot away. A real router mostly learns of a pause from its friends.
+func TestAFollowerThatIsPausedBesideASnapshotShowsNothingOld(t *testing.T) {
+	w := parseStory(t, "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, 5s; pause 1 for 30s, 0s; snapshot of 0, 2s; edit a, 16s; crash 0, 30s").play()
+	knownbug.Expect(t, "old-disk-in-a-split-passes-for-a-restart", forwardBreach(t, w))
+}
+
+// The arbiters are the first three doors. The middle one agrees with the first holder, and then tells the follower that it has no signpost.
+func TestAnArbiterThatLiesFreesNoFollower(t *testing.T) {
+	const follower = 1 << (doors + 1)
+	w := newWorld(1)
+	w.reshape(follower|0b001, 0)
+	w.run(2*time.Second, nil)
+	w.say(0, true)
+	w.run(30*time.Second, nil)
+	if w.broken != "" || w.seen[0] != w.words {
+		t.Fatal("the edit is not published, or not soundly:", w.detail)
+	}
+	w.nodes[1] = records{}
+	w.reshape(follower|0b011, 0)
+	w.run(30*time.Second, nil)
+	knownbug.Expect(t, "lying-arbiter-frees-a-follower", forwardBreach(t, w))
 }

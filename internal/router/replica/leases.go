@@ -89,7 +89,9 @@ func (s *State) ask(q Question, lists ...arbiters) arbiter.Verdict {
 // askArbiters asks a follower's. If it may have named others since, those could be any doors.
 func (s *State) askArbiters(follower home.Key, q Question, lists ...arbiters) arbiter.Verdict {
 	v := s.ask(q, lists...) // which may bring the notice that it has
-	if !s.mayHaveLeft(follower) {
+	if s.lacksPanel(follower) {
+		return arbiter.Verdict{}
+	} else if !s.mayHaveLeft() {
 		return v
 	} else if !s.World.ReachesMostOfAny() {
 		return arbiter.Verdict{}
@@ -184,7 +186,7 @@ type terms struct {
 }
 
 func (s First) termsFor(follower home.Key) terms {
-	return terms{s.signpostID, s.panelOf(follower).Serial, s.mayHaveLeft(follower)}
+	return terms{s.signpostID, s.panelOf(follower).Serial, s.mayHaveLeft()}
 }
 
 // needsSignpost reports whether only a signpost can stop a follower from serving what changes have replaced.
@@ -252,7 +254,7 @@ func (s First) noteOverruled(followers []home.Key) {
 // HasWarned reports whether a follower has every revocation, wherever it may serve, or else what keeps it from that. It has the arbiters
 // asked for a while. The last revocation was before some time, and the links have gone ahead of the answer to any ping since.
 func (s First) HasWarned(follower home.Key, since time.Time) (bool, Obstacle) {
-	if lasting := s.ObstacleTo(follower); lasting == FollowerTooOld || lasting == ArbitersAway {
+	if lasting := s.ObstacleTo(follower); lasting == FollowerTooOld || lasting == ArbitersUnknown || lasting == ArbitersAway {
 		return false, lasting
 	}
 	q := s.question(follower)
@@ -278,6 +280,7 @@ const (
 	ArbitersDisagree           // most do not answer, or lack the record
 	ArbitersTooOld             // too many run a release that cannot answer
 	FollowerTooOld             // it runs a release that does not ask them
+	ArbitersUnknown            // its disk is from before the follower's present list
 	FollowerOverruled          // its member may have had it serve without them
 )
 
@@ -286,6 +289,8 @@ func (s First) ObstacleTo(follower home.Key) Obstacle {
 	switch r := s.receipts[follower]; {
 	case s.panelOf(follower).Older:
 		return FollowerTooOld
+	case s.lacksPanel(follower):
+		return ArbitersUnknown
 	case !s.reachesArbiters(follower):
 		return ArbitersAway
 	case r.tooOld:

@@ -30,24 +30,26 @@ type Notes struct {
 	Upgraded bool `json:"upgraded,omitempty"`
 
 	// A first holder's.
-	SignpostKey home.Key       `json:"signpost_key,omitzero"`
-	Posted      posted         `json:"posted,omitzero"`
-	Claim       home.Key       `json:"claim,omitzero"`      // the hash of the last that it has served
-	Unlisted    []home.Key     `json:"unlisted,omitempty"`  // followers that its state knows nothing of, as on an old disk
-	Unmet       []home.Key     `json:"unmet,omitempty"`     // followers that it has not met since it was Upgraded
-	Published   []FolderID     `json:"published,omitempty"` // the last on each port
-	Restored    bool           `json:"restored,omitempty"`  // its directory has been put back
-	Awaiting    bool           `json:"awaiting,omitempty"`  // it is Unconfirmed, and had followers when that began
-	Awaited     []home.Key     `json:"awaited,omitempty"`   // the followers that may have what it has lost, retired ones too
-	Covered     covered        `json:"covered,omitzero"`
-	Recalling   bool           `json:"recalling,omitempty"` // it has been put back, so a follower that is not Known is from the lost time
-	Known       []home.Key     `json:"known,omitempty"`
-	Unscanned   bool           `json:"unscanned,omitempty"` // it was put back with no whole scan, so any file would pass for new
-	Blank       bool           `json:"blank,omitempty"`     // or with no edition at all, and has merged none since
-	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
-	Released    edition.Vector `json:"released,omitempty"`  // the changes that it has published although a follower lacked them
-	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
-	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
+	SignpostKey home.Key `json:"signpost_key,omitzero"`
+	// TellsOlder says that its Panels show which followers are Older. Release 0.7.0 kept no record of that.
+	TellsOlder bool           `json:"tells_older,omitempty"`
+	Posted     posted         `json:"posted,omitzero"`
+	Claim      home.Key       `json:"claim,omitzero"`      // the hash of the last that it has served
+	Unlisted   []home.Key     `json:"unlisted,omitempty"`  // followers that its state knows nothing of, as on an old disk
+	Unmet      []home.Key     `json:"unmet,omitempty"`     // followers that it has not met since it was Upgraded
+	Published  []FolderID     `json:"published,omitempty"` // the last on each port
+	Restored   bool           `json:"restored,omitempty"`  // its directory has been put back
+	Awaiting   bool           `json:"awaiting,omitempty"`  // it is Unconfirmed, and had followers when that began
+	Awaited    []home.Key     `json:"awaited,omitempty"`   // the followers that may have what it has lost, retired ones too
+	Covered    covered        `json:"covered,omitzero"`
+	Recalling  bool           `json:"recalling,omitempty"` // it has been put back, so a follower that is not Known is from the lost time
+	Known      []home.Key     `json:"known,omitempty"`
+	Unscanned  bool           `json:"unscanned,omitempty"` // it was put back with no whole scan, so any file would pass for new
+	Blank      bool           `json:"blank,omitempty"`     // or with no edition at all, and has merged none since
+	Ahead      edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
+	Released   edition.Vector `json:"released,omitempty"`  // the changes that it has published although a follower lacked them
+	Main       home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
+	Further    []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
 
 	// A follower's.
 	Passed  home.Key       `json:"passed,omitzero"`   // the signpost in spite of which its member has had it serve

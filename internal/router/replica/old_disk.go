@@ -26,9 +26,28 @@ func (s First) cover(by home.Key) {
 		s.Covered.ID, s.hasCovered = s.signpostID, true
 	}
 	s.Covered.By = by
-	if !s.Unconfirmed() {
+	if !s.Unconfirmed() || s.postsBlindly() {
 		s.Covered = covered{}
 	}
+}
+
+// mayPostOver reports whether it has every signpost and notice that has counted against a follower, as that one's arbiters show.
+// A signpost from an old disk could otherwise displace a later one, and let pass a follower that this has stopped.
+func (s First) mayPostOver(followers []home.Key) bool {
+	may := true
+	for _, key := range followers {
+		if p := s.panelOf(key); s.Unconfirmed() && !p.Waived && !s.lacksPanel(key) {
+			may = s.askArbiters(key, s.question(key), p.Doors).Agreed && may
+		}
+	}
+	return may
+}
+
+// postsBlindly reports whether it cannot ask those arbiters, and another follower may have the files that such a signpost stood for.
+// Its own then lets none pass, and shows of none that it has kept up.
+func (s First) postsBlindly() bool {
+	followers := s.Followers()
+	return s.Unconfirmed() && len(followers) > 1 && slices.ContainsFunc(followers, s.lacksPanel)
 }
 
 // keptUp reports whether a follower would serve, but for the signposts that this holder has posted since its disk was put back.

@@ -71,18 +71,24 @@ type Position struct {
 	// Waived says that the first holder's member had it go on without the follower's arbiters, until this meeting.
 	Waived bool `json:"waived,omitempty"`
 
+	// Accounted says that the first holder has stored what follows from the follower's last start. That says so once it has been told.
+	Accounted bool `json:"accounted,omitempty"`
+
 	// A follower's.
 	// HearsFirst says that the first holder is there, and so may be counting on the signpost to stop another follower that it has not met.
-	HearsFirst bool              `json:"hears_first,omitempty"`
-	Named      arbiters          `json:"named,omitempty"` // as in Notes, once that is stored
-	Imported   []upgrade.Numbers `json:"imported,omitempty"`
-	Abreast    home.Key          `json:"abreast,omitzero"`  // as in Notes
-	Trusted    edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it
-	Foreign    bool              `json:"foreign,omitempty"`
-	Lacking    bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
-	Untaken    bool              `json:"untaken,omitempty"` // it could not store what was shared
-	Forgotten  []home.Reminder   `json:"forgotten,omitempty"`
-	Reports    []Report          `json:"reports,omitempty"`
+	HearsFirst bool `json:"hears_first,omitempty"`
+	// Vouched has, for each other follower, the changes with whose signposts it may have had that one serve since its start.
+	Vouched map[home.Key]edition.Vector `json:"vouched,omitempty"`
+
+	Named     arbiters          `json:"named,omitempty"` // as in Notes, once that is stored
+	Imported  []upgrade.Numbers `json:"imported,omitempty"`
+	Abreast   home.Key          `json:"abreast,omitzero"`  // as in Notes
+	Trusted   edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it
+	Foreign   bool              `json:"foreign,omitempty"`
+	Lacking   bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
+	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared
+	Forgotten []home.Reminder   `json:"forgotten,omitempty"`
+	Reports   []Report          `json:"reports,omitempty"`
 	// Vouching are a first holder's.
 	Vouching []Vouching `json:"vouching,omitempty"`
 }

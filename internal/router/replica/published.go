@@ -69,15 +69,17 @@ func (s First) publishedBut(one home.Key) edition.Vector {
 
 // Reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
 func (s First) Reached(key home.Key) edition.Vector {
-	changes := s.Has(nameOf(key))
-	switch m, told := s.With(key), s.told([]home.Key{key}, s.Vector()); {
-	case s.signpostID != s.savedPost || !s.hearsRecords(key):
-	case told && s.Fresh(m): // it may have merged the signpost, which then does not stop it
-		return changes.With(m.Theirs().Firm...).With(s.dates.late...)
-	case told && slices.Contains(s.silent, key):
+	changes, one, m := s.Has(nameOf(key)), []home.Key{key}, s.With(key)
+	if s.signpostID != s.savedPost || !s.hearsRecords(key) {
+		return changes
+	} else if !s.Fresh(m) && slices.Contains(s.silent, key) && s.told(one, s.Vector()) {
 		return s.Vector()
-	case s.Posted.ID == s.signpostID && s.stops([]home.Key{key}, s.Posted.Seen): // whether or not later changes need another
-		return changes.With(s.Posted.Seen.Within(s.dates.late)...)
+	}
+	if s.Posted.ID == s.signpostID && s.stops(one, s.Posted.Seen) { // whether or not later changes need another
+		changes = changes.With(s.Posted.Seen.Within(s.dates.late)...)
+	}
+	if s.Fresh(m) && s.stops(one, m.Theirs().Firm) { // after a crash, the signpost stops it
+		changes = changes.With(m.Theirs().Firm...)
 	}
 	return changes
 }

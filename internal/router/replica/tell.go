@@ -61,6 +61,7 @@ func (s First) position(m *Meeting, ours *Position) {
 	ours.Stored, ours.Trust = s.Saved.acks[m.Key]
 	ours.Trust = ours.Trust && !s.Unconfirmed() // or a follower that was shut out would serve the old disk's files
 	ours.Unmarked, ours.OthersLackPanel = s.unmarked(m.Key, ours.Stored), s.othersLackPanel(m.Key)
+	ours.Accounted = m.Told != nil && !m.Told.Accounted && s.hasStoredHanded()
 	if ours.Waived, ours.Unstored = m.waived, !s.hasStored(); ours.Unstored {
 		ours.Lasting = s.Saved.Vector()
 	}
@@ -78,13 +79,14 @@ func (s Follower) position(m *Meeting, ours *Position) {
 			ours.Firm = ours.Firm.Within(s.Saved.Past.Seen)
 		}
 		ours.Named, ours.Panels = s.Saved.Named, s.Saved.Panels
+		ours.Vouched, ours.Accounted = s.vouchedFor, s.accounted
 		if trusted, trusts := s.Trusted(); trusts && !ours.Serving && s.Searched && !s.Foreign {
 			ours.Trusted = trusted
 		}
 		return
 	}
 	ours.Firm, ours.Trust, ours.Panels, ours.HearsFirst = s.firm, s.Acknowledged(), s.Panels, s.hearsFirst()
-	ours.Ready = s.ready()
+	ours.Serving, ours.Ready = ours.Serving && (ours.HearsFirst || s.mayVouch(m.Key)), s.ready()
 	ours.Published = s.showing().Within(ours.Ready) // the first holder's word leaves out this follower itself
 	ours.Shown = ours.Published
 }

@@ -51,5 +51,5 @@ func (s Follower) hearLasting(had edition.Vector, theirs *Position) {
 // HidesUnstored reports whether it has changes that a first holder which has started since may be serving without.
 func (s Follower) HidesUnstored() bool {
 	latest := s.Edition().Latest()
-	return !s.lasting().Covers(latest...) && (s.Since(s.reachedFirst) >= StartWait || !s.WithFirst().Theirs().Seen.Covers(latest...))
+	return !s.lasting().Covers(latest...) && (!s.holds(s.reachedFirst, StartWait) || !s.WithFirst().Theirs().Seen.Covers(latest...))
 }
