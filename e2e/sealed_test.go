@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/harness/memhost"
 )
 
@@ -259,8 +260,23 @@ func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {
 	})
 }
 
-// unnoticedCopy copies a running router's directory as a snapshot of the file system would, and returns what kills the router and puts that back.
+// unnoticedCopy is exactCopy for a whole machine, whose memory then no longer names its last editions.
 func (w *world) unnoticedCopy(r *localmesh.Router) (putBack func()) {
+	putFilesBack := w.exactCopy(r)
+	return func() {
+		putFilesBack()
+		dir, err := home.Open(r.Dir)
+		w.check(err)
+		state, err := dir.State()
+		w.check(err)
+		for _, b := range state.Blocks {
+			dir.RememberEdition(b.Address, "")
+		}
+	}
+}
+
+// exactCopy copies a running router's directory as a snapshot of the file system would, and returns what kills the router and puts that back.
+func (w *world) exactCopy(r *localmesh.Router) (putBack func()) {
 	old := w.TempDir()
 	w.check(filepath.WalkDir(r.Dir, func(path string, entry fs.DirEntry, err error) error {
 		to := filepath.Join(old, strings.TrimPrefix(path, r.Dir))

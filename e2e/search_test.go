@@ -1,13 +1,11 @@
 package e2e
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -59,11 +57,9 @@ func TestAllWhoWaitForAReturningFollowerAreAnsweredAtOnce(t *testing.T) {
 func TestAllWhoWaitForAReturningFirstHolderAreAnsweredAtOnce(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
-		var breach error
 		if got, after := askDuringLoneReturn(t, true); slices.Contains(got, "") || slices.Max(after)-slices.Min(after) > 300*time.Millisecond {
-			breach = fmt.Errorf("readers are answered after %v to %v", slices.Min(after), slices.Max(after))
+			t.Errorf("readers are answered after %v to %v", slices.Min(after), slices.Max(after))
 		}
-		knownbug.Expect(t, "returning-first-holder-misses-its-readers", breach)
 	})
 }
 

@@ -2,11 +2,11 @@
 
 State: open. Rank 2. Harm: wrong answer.
 
-A first router on a snapshot takes that for a restart if nothing within its reach has heard from it since. Until it meets a second router, the two can serve different versions.
+A first router on a snapshot takes that for a restart if its computer has been restarted too, and nothing within its reach has heard from it since. Until it meets a second router, the two can serve different versions.
 
 **Found by.** An argument about what the fix for [former arbiters](unnoticed-snapshot-counts-old-arbiters.md) leaves.
 
-**Cause.** Only others can tell a disk that it is old: a follower, a friend's sealed page, a signpost or a notice. If none of these is on its side of a split, it gets just the packets that it would after a restart.
+**Cause.** After the computer's start, only others can tell a disk that it is old: a follower, a friend's sealed page, a signpost or a notice. If none of these is on its side of a split, it gets just the packets that it would after a restart.
 
 | What the disk has lost | What readers get |
 | --- | --- |
@@ -33,6 +33,23 @@ The test below then passed. Of the other tests of `holders`, one failed in its o
 | The first row is only half mended | If the arbiters are on the snapshot's side, it serves the earlier files to readers who have had the later ones. A follower that keeps up causes no signpost, so the arbiters know nothing of those edits |
 | The second row stays | That disk knows of no follower to wait for |
 
-**What to try.** Wait only if some friend has not answered either, since an answering friend's sealed page gives most snapshots away. That still darkens a router that restarts beside a cut line, so the promise and the audit's check **served** would need a decision first.
+**Refuted in part, and fixed.** The argument says that nothing which the router can see differs. A model that had not written it found that this is false while the computer runs on, as when a file system or a container is rolled back.
+The machine's memory now names the last stored changes of each edition, as it already did the state. An edition that lacks those was put back, so that holder catches up first, with no friend's word. That holds for followers too.
+It costs two calls of the system for each write of an edition, and no availability. It works only on Linux, and a logout can clear that memory until the next write.
 
-**Test.** `holders.TestASnapshotInASplitYieldsNoSecondVersion` has the first row, and is expected to fail.
+**What stands.** That model could not refute the argument for a snapshot that comes with a start of the computer, as that of a virtual machine does.
+
+| Way | Why it fails |
+| --- | --- |
+| Wait for the arbiters only after a start of the computer, and only if a friend has not answered either | A power cut both restarts computers and splits the mesh. The folder would be down on the smaller side for that ordinary fault, and both rows would stay in part, as above |
+| Have the arbiters know of every edit | That mends the first row whole only with the wait above. Edits would need the arbiters while both holders are together, and the mesh would see the time of each |
+| Wait for a second router at every start | It mends the first row whole. But the folder is then down after every restart while the second router sleeps |
+| Take a short absence for a restart | A right answer would rest on clocks |
+
+Each needs one of two promises to be given up: that sites serve their side of a split, or that a folder stays up while any of its routers does.
+
+**One more case.** A snapshot from a follower's absence may be put back just after that has returned, before any friend has a later page. The follower's notice then tells it so within 15 s, or the follower stops.
+If the follower's machine is paused in those seconds, it does neither in time. That showed in 16 of 125 stories that were aimed at it. A real router [catches up after a pause](../catching-up-again.md), which ends this, but only once in ten minutes.
+
+**Test.** `holders.TestASnapshotInASplitYieldsNoSecondVersion` has the first row, and `replica.TestAFollowerThatIsPausedBesideASnapshotShowsNothingOld` the last case. Both are expected to fail.
+`e2e.TestASnapshotThatIsPutBackWithoutARebootServesNothingOldInASplit` has the mended part, and failed 3 runs of 3 without the fix.

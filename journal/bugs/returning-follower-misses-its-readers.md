@@ -20,7 +20,7 @@ A follower with a silent friend first waits 20 s to catch up. In virtual time it
 **What failed.** At first it took visitors only once its arbiters had given it a lease, which is 3 s before the search ends. That missed every reader whose hellos were further apart.
 
 **Not built.** A mirror that has copied a site before could try four times although no holder has taken it. That would have mended the mirror alone, and a site that is off would cost it three minutes.
-A first holder [still sends visitors on](returning-first-holder-misses-its-readers.md) while it waits for its followers.
+A first holder [had the same bug](returning-first-holder-misses-its-readers.md).
 
 **Cost.** A reader who comes to a follower in the moment before that finds a serving holder waits for that moment, and at most 6.5 s, where it was sent on at once.
 

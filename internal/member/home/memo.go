@@ -48,3 +48,18 @@ func (d *Dir) RenewMemo() error {
 }
 
 func (d *Dir) remembered() bool { return disk.Memo(d.memoName()) == d.stateSum() }
+
+func (d *Dir) editionMemoName(block claim.Address) string {
+	name := claim.Derive(d.secret, "wick edition memo 1", []byte(d.memoName()), block[:])
+	return hex.EncodeToString(name[:16])
+}
+
+// RememberEdition has the machine's memory name the last edition that was stored for a block. An empty text removes that.
+func (d *Dir) RememberEdition(block claim.Address, text string) {
+	disk.SetMemo(d.editionMemoName(block), text)
+}
+
+// RememberedEdition returns that text, or "".
+func (d *Dir) RememberedEdition(block claim.Address) string {
+	return disk.Memo(d.editionMemoName(block))
+}

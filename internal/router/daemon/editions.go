@@ -51,10 +51,16 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 	}
 	if _, again := s.d.editionsRead.LoadOrStore(s.block, true); err != nil {
 		s.d.editionsRead.Delete(s.block)
-	} else if state := s.d.diskState.Load(); s.file.Damaged() || !again && (state == diskOld || state == diskCopied && !s.file.AsWritten()) {
+	} else if state := s.d.diskState.Load(); s.file.Damaged() || s.hasGoneBack(&stored) || !again && (state == diskOld || state == diskCopied && !s.file.AsWritten()) {
 		replica.PutBack(&stored)
 	}
 	return stored, s.note(err)
+}
+
+// hasGoneBack reports whether the file lacks changes that it has had since the machine's start. That shows a snapshot even if no friend can.
+func (s *editionStore) hasGoneBack(stored *edition.Holder) bool {
+	var last edition.Vector
+	return s.file.Exists() && last.UnmarshalText([]byte(s.d.dir.RememberedEdition(s.block))) == nil && !stored.Edition().Covers(last...)
 }
 
 // importOld takes up what an earlier release has stored about the block, if anything. That stays until the edition is on the disk.
@@ -79,7 +85,10 @@ func (s *editionStore) Save(h edition.Holder) error {
 	}
 	_ = os.Mkdir(s.d.dir.Path(editionsFolder), 0o700) // if it is not there then, the save fails
 	err := s.file.Save(h)
-	s.d.sealing.Changed()
+	if s.d.sealing.Changed(); err == nil {
+		latest, _ := edition.Vector{}.With(h.Edition().Latest()...).MarshalText() // which never fails
+		s.d.dir.RememberEdition(s.block, string(latest))
+	}
 	if err == nil && s.imported {
 		s.imported = false
 		s.d.pruneEditions()
@@ -107,6 +116,7 @@ func (d *Daemon) pruneEditions() {
 	for _, file := range files {
 		if !keepsEdition(state, blockOf(file.Name())) {
 			unwanted = append(unwanted, file.Name())
+			d.dir.RememberEdition(blockOf(file.Name()), "")
 		}
 	}
 	var err error
