@@ -13,6 +13,7 @@ Beside a first router on an old disk, readers could get two versions if the arbi
 | A late notice between two followers | It did not show. [Arbiters that answer](../arbiters-that-answer.md) had removed the wait | None |
 
 **Tried and failed.** A disk with no list at first posted nothing at all. A follower then served on beside a corrected folder, and `holders.TestAFollowerIsToldOfAChangeToAFolderThatAnOldDiskLacks` failed.
+It then asked all but one of its remembered doors before any signpost, which a large mesh never gives, and `e2e.TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange` failed.
 A signpost with a version just above the last, which every later one beats, was not built: anybody could have seen from it that a disk was put back.
 
 **Cost.** On a disk from before the follower's present arbiters, new files wait for that follower or for `wick confirm`, also in a mesh that is whole. In a large mesh they did so already, since some doors are always off.

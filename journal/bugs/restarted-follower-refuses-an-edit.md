@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-If a second router hears of an edit just as it returns, or is upgraded amid one, and then cannot reach the first router, it refuses that file until it can.
+If a second router hears of an edit just as it returns from missing another, or as one of several, or is upgraded amid one, and then cannot reach the first router, it refuses that file until it can.
 
 **Found by.** The audit's plan `upgrade-followers`, in one of its first two runs, with 16 of 2,187 readings refused.
 
@@ -15,12 +15,15 @@ Two readers of the missing file then had a 502 after 34 and 36 s, while every ot
 **Mended: a plain restart.** A site's only follower now [stores the earlier edition that it offers](../whole-editions.md), and neither acknowledges nor shows a later one before its disk has that.
 This had been thought unsafe, since the first holder may have published the edit beyond a split. But it can do that only by the follower's acknowledgement, or by a signpost that stops the follower. Among several followers, one that has restarted asks the others.
 
+**Mended: a return with no signpost.** Nothing is published past a site's only follower without a signpost, and that comes with the changes. So one that returns and gets none now goes on with the edition that it had, until it has the bytes or the edit is firm.
+
 **What is left.**
 
 - A follower that was stopped as 0.7.0 or earlier has stored nothing that shows whether a reader has had the edit. The audit names only this case.
-- A follower that hears of an edit as it returns was taken to be stopped by the signpost, so the edit may have been published at once.
+- A follower that gets a signpost as it returns was taken to be stopped by that, so the edit may have been published at once.
+- One of several followers returns, and another may have published the edit by a notice.
 - All of several followers restart, or the edit has changed over 256 paths.
 
 In the first two cases any answer but a refusal could be wrong.
 
-**Test.** `holders.TestAFileStaysUpThoughItWasEditedAsItsFollowerReturned`, which is expected to fail. The mended part has `holders.TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied`, `holders.TestARestartedFollowerNeverGoesBackToTheEditionOnItsDisk` and `replica.TestAFollowerThatRestartsAmidAnEditGoesBackToNothingThatWasShown`.
+**Test.** `holders.TestAFileStaysUpThoughItWasEditedAsOneOfTwoFollowersReturned`, which is expected to fail. The mended parts have `holders.TestAFileStaysUpThoughItWasEditedAsItsFollowerReturned`, `replica.TestAFollowerThatReturnsAmidAnEditGoesBackToNothingThatWasShown`, `holders.TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied`, `holders.TestARestartedFollowerNeverGoesBackToTheEditionOnItsDisk` and `replica.TestAFollowerThatRestartsAmidAnEditGoesBackToNothingThatWasShown`.

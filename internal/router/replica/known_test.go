@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -205,4 +206,19 @@ func TestAnArbiterThatLiesFreesNoFollower(t *testing.T) {
 	w.reshape(follower|0b011, 0)
 	w.run(30*time.Second, nil)
 	knownbug.Expect(t, "lying-arbiter-frees-a-follower", forwardBreach(t, w))
+}
+
+// The edit comes with the first merge after the follower's return, whether or not the first holder has gone on without it.
+func TestAFollowerThatReturnsAmidAnEditGoesBackToNothingThatWasShown(t *testing.T) {
+	long.Test(t)
+	for _, absence := range []string{"crash 1, 0s; %s; restart 1", "cut-off at 1, 0s; %s; no cut-off at 1", "pause 1 for 30s, 16s; %s; back up 1", "stall at 1, 16s; %s; no stall at 1"} {
+		for _, edited := range []string{"0s", "2s", "5s", "10s", "16s"} {
+			for _, records := range []string{"", "withheld records at 1, 0s; "} {
+				for _, then := range []string{"3 events, 0s", "2s, 0s", "2s, 16s"} {
+					met, stalled, _ := strings.Cut(then, ", ")
+					isSound(t, "1; slow copy at 1, 0s; "+records+fmt.Sprintf(absence, "edit a, "+edited)+", "+met+"; stall at 1, "+stalled+"; crash 0, 30s")
+				}
+			}
+		}
+	}
 }

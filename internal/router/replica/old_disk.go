@@ -37,7 +37,7 @@ func (s First) mayPostOver(followers []home.Key) bool {
 	may := true
 	for _, key := range followers {
 		if p := s.panelOf(key); s.Unconfirmed() && !p.Waived && !s.lacksPanel(key) {
-			may = s.askArbiters(key, s.question(key), p.Doors).Agreed && may
+			may = s.ask(s.question(key), p.Doors).Agreed && may
 		}
 	}
 	return may

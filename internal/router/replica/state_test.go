@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // The rules for imports cannot see these.
@@ -97,14 +100,27 @@ func amidAnEdit(t *testing.T) (now Follower, before State) {
 	return r.s.AsFollower(), before
 }
 
-func TestAFollowerWithoutALeaseKeepsNoEditionFromBeforeAMerge(t *testing.T) {
-	for _, leased := range []bool{true, false} {
-		f, before := amidAnEdit(t)
-		if f.pasts = nil; !leased {
-			before.lease = lease{}
-		}
-		if f.noteMerge(before.AsFollower(), nil); (len(f.pasts) > 0) != leased {
-			t.Errorf("with a lease: %v, it keeps %d", leased, len(f.pasts))
+// Only a signpost, or another follower's notice, can have published the changes past it.
+func TestAFollowerWithoutALeaseKeepsNoEditionThatMayHaveBeenReplaced(t *testing.T) {
+	for what, change := range map[string]func(now Follower){
+		"":                 func(Follower) {},
+		"another follower": func(now Follower) { now.Unlisted = []home.Key{keyOf(2)} },
+		"a signpost": func(now Follower) {
+			first := now.Holder
+			first.Begin(edition.Run{9})
+			first.Prepare(false, 1, func(uint64, edition.Sum) edition.SignpostID { return edition.SignpostID{9} })
+			must(0, now.Merge(first.Edition().Since(now.Vector())))
+		},
+	} {
+		for _, leased := range []bool{true, false} {
+			f, before := amidAnEdit(t)
+			if f.pasts = nil; !leased {
+				before.lease = lease{}
+			}
+			change(f)
+			if f.noteMerge(before.AsFollower(), nil); (len(f.pasts) > 0) != (leased || what == "") {
+				t.Errorf("with %q and a lease: %v, it keeps %d", what, leased, len(f.pasts))
+			}
 		}
 	}
 }
