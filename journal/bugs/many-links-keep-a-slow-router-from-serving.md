@@ -18,7 +18,11 @@ The first round also went to all arbiters at once. A long question now goes to j
 | 400 | 33, 40 | 31, 34 |
 
 Those are all runs, on real routers with the one pacer and crowded cores.
-Each link adds two addresses to a question, where one would do for most sites.
+
+**A wrong guess.** Each link was thought to add two addresses to a question, of which one could go. A follower lacks the key of the second: with 20 links, a whole router asked about 22 addresses and 19 others. So each adds one.
+
+**Left to try.** The follower could ask only for the notice that counts one more revocation, and for all links only if that exists. That was not built, since it is not yet safe.
+Two holders that each revoke a link, or an old disk that revokes one, give the same count for different links. `wick link remove` could then succeed while the follower honours the link.
 
 **Cost.** With many links, an arbiter that does not answer is tried by another way only later. The others are asked meanwhile.
 
