@@ -20,8 +20,8 @@ import (
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
-	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/harness/memhost"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // shows waits until a command prints all the patterns, and returns its output.

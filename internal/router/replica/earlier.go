@@ -83,7 +83,7 @@ func (s Follower) isStopped() bool {
 // noteMerge follows each merge. A follower goes on showing only what it has shown up to then.
 func (s Follower) noteMerge(before Follower, scanned []FolderID) {
 	// Nothing is published past a site's only follower without a signpost, which would have come with these changes.
-	isAwaited := s.isOnlyFollower() && s.AllAcknowledged()
+	isAwaited := s.AllAcknowledged() && s.isOnlyFollower()
 	wasStopped := (!before.watching || before.Fitness() != Serving) && !isAwaited || !before.mayShowEarlier()
 	if wasStopped && len(s.pasts) == 0 { // as at a first merge, which may bring a million paths
 		return

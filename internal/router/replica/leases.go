@@ -89,12 +89,11 @@ func (s *State) ask(q Question, lists ...arbiters) arbiter.Verdict {
 // askArbiters asks a follower's. If it may have named others since, those could be any doors.
 func (s *State) askArbiters(follower home.Key, q Question, lists ...arbiters) arbiter.Verdict {
 	v := s.ask(q, lists...) // which may bring the notice that it has
-	if s.lacksPanel(follower) {
+	switch {
+	case s.lacksPanel(follower), s.mayHaveLeft() && !s.World.ReachesMostOfAny():
 		return arbiter.Verdict{}
-	} else if !s.mayHaveLeft() {
+	case !s.mayHaveLeft():
 		return v
-	} else if !s.World.ReachesMostOfAny() {
-		return arbiter.Verdict{}
 	}
 	q.OfAny = true
 	return v.And(s.ask(q, nil))
