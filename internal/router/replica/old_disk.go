@@ -26,7 +26,7 @@ func (s First) cover(by home.Key) {
 		s.Covered.ID, s.hasCovered = s.signpostID, true
 	}
 	s.Covered.By = by
-	if !s.Unconfirmed() || s.postsBlindly() {
+	if !s.Unconfirmed() {
 		s.Covered = covered{}
 	}
 }
@@ -36,18 +36,15 @@ func (s First) cover(by home.Key) {
 func (s First) mayPostOver(followers []home.Key) bool {
 	may := true
 	for _, key := range followers {
-		if p := s.panelOf(key); s.Unconfirmed() && !p.Waived && !s.lacksPanel(key) {
+		switch p := s.panelOf(key); {
+		case !s.Unconfirmed() || p.Waived:
+		case s.lacksPanel(key):
+			may = len(followers) == 1 // no other can then have the files that a later signpost stood for
+		default:
 			may = s.ask(s.question(key), p.Doors).Agreed && may
 		}
 	}
 	return may
-}
-
-// postsBlindly reports whether it cannot ask those arbiters, and another follower may have the files that such a signpost stood for.
-// Its own then lets none pass, and shows of none that it has kept up.
-func (s First) postsBlindly() bool {
-	followers := s.Followers()
-	return s.Unconfirmed() && len(followers) > 1 && slices.ContainsFunc(followers, s.lacksPanel)
 }
 
 // keptUp reports whether a follower would serve, but for the signposts that this holder has posted since its disk was put back.
