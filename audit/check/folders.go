@@ -15,8 +15,6 @@ const (
 	followLimit = 15 * time.Second
 	// copyLimit is what a folder of the audit's may take to copy, on top of that.
 	copyLimit = 5 * time.Second
-	// firstAnswerLimit is the 5 s for which a follower that returns looks for others, and the 8 s between a reader's hellos.
-	firstAnswerLimit = 13 * time.Second
 	// awayLimit is the shortest absence of which a first holder may tell the mesh: 10 s of silence, less a pause between questions.
 	awayLimit = 6 * time.Second
 )
@@ -253,52 +251,21 @@ func holdersAreInStep(h *history, v *Verdict) {
 	}
 }
 
-// missedAnEdit reports whether a follower may have been told that it missed an edit, and its disk still lacks that.
+// missedAnEdit reports whether a follower has been away while its first holder ran, and its disk still lacks an edit of that time.
 // That must be of the file with a name, unless it is empty. It no longer counts once the follower has had its time to copy.
 func (h *history) missedAnEdit(follower int, host, name string, at record.Time) bool {
 	first := h.holdings[host][0].Router
-	lacks := func(stood record.Time) bool {
-		for file, versions := range h.versions {
-			if file[0] == host && (name == "" || file[1] == name) && h.lacks(copiedFile{follower, host, file[1]}, versions, stood, at) {
-				return true
-			}
-		}
-		return false
-	}
-	if follower == first {
-		return false
-	} else if left, crossed := h.newsCrossed(first, follower, at); crossed && lacks(left) {
-		return true
-	}
 	s, returned := h.lastAbsence(follower, at)
-	return returned && s.from+awayLimit <= s.until && h.runs(first, s.from, s.from+awayLimit) &&
-		at <= h.joinedFor(followLimit+copyLimit, follower, first, h.offeredAt(first, s.until)) && lacks(s.until)
-}
-
-// newsCrossed reports whether a split still parts two holders, and a router has come over to the follower that stayed
-// with the first until that could tell the mesh of it. It returns when the last such router left the first.
-func (h *history) newsCrossed(first, follower int, at record.Time) (left record.Time, crossed bool) {
-	split := h.lastJoined(first, follower, at)
-	for router := range h.Routers {
-		if until := h.lastWith(router, first, at); until >= split+awayLimit && h.lastJoined(router, follower, at+slack) > until {
-			left, crossed = max(left, until), true
+	missed := follower != first && returned && s.from+awayLimit <= s.until && h.runs(first, s.from, s.from+awayLimit)
+	if !missed || h.joinedFor(followLimit+copyLimit, follower, first, h.offeredAt(first, s.until)) < at {
+		return false
+	}
+	for file, versions := range h.versions {
+		if file[0] == host && (name == "" || file[1] == name) && h.lacks(copiedFile{follower, host, file[1]}, versions, s.until, at) {
+			return true
 		}
 	}
-	return left, crossed && h.runs(first, split, split+awayLimit)
-}
-
-// lastWith is lastJoined for a router that goes on talking to its friends for a while after it is told to stop.
-func (h *history) lastWith(router, other int, by record.Time) record.Time {
-	last := h.lastJoined(router, other, by)
-	for _, f := range h.faults[router] {
-		linked := func(e epoch) bool {
-			return e.joins(f.Friend, other) && !e.isCut(router, f.Friend)
-		}
-		if f.Kind == record.LastWord && last < f.At && f.At <= by && h.always(f.At, f.At, linked) {
-			last = f.At
-		}
-	}
-	return last
+	return false
 }
 
 // lacks reports whether a copy had, at some time, neither the version that stood at an earlier one nor a later version.
@@ -318,23 +285,9 @@ func (h *history) lacks(file copiedFile, versions []version, stood, at record.Ti
 // someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.
 func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
 	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
-		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.stoppedAsItReturned(holder, host, from, until) && !h.hasOldFolder(holder, host, from, until) &&
+		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.hasOldFolder(holder, host, from, until) &&
 			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
 	})
-}
-
-// stoppedAsItReturned reports whether a follower had just returned at some time, and the news of a missed edit
-// crossed a split to it before it first opened a file. It must then stop, and so cannot answer those who came during its search.
-func (h *history) stoppedAsItReturned(follower int, host string, at, until record.Time) bool {
-	s, returned := h.lastAbsence(follower, at)
-	serves := s.until + firstAnswerLimit
-	for _, g := range h.Glimpses {
-		if g.Router == follower && g.Host == host && g.Opened && g.Until > s.until {
-			serves = min(serves, g.Until)
-		}
-	}
-	_, crossed := h.newsCrossed(h.holdings[host][0].Router, follower, min(serves, until))
-	return returned && at <= serves && crossed && h.missedAnEdit(follower, host, "", serves)
 }
 
 // changedMeanwhile reports whether the version that was being read has been replaced.

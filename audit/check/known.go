@@ -115,7 +115,7 @@ func (h *history) crawled(q *record.Request) bool {
 
 // refusedBy names the bug that a refused file looks like, if any.
 func (h *history) refusedBy(g record.Reading) string {
-	if !strings.HasPrefix(g.Error, "503") && !h.stoppedBeforeRefusing(g) {
+	if !strings.HasPrefix(g.Error, "503") {
 		return ""
 	}
 	first := h.holdings[g.Host][0].Router
@@ -139,14 +139,6 @@ func (h *history) refusedBy(g record.Reading) string {
 		}
 	}
 	return ""
-}
-
-// stoppedBeforeRefusing reports whether a reading's only holder was a restarted follower that lacked the file, and could then learn
-// that it must stop. It seeks the first holder for 25 s before it refuses, so a stop in that time leaves the reader with a 502 instead.
-func (h *history) stoppedBeforeRefusing(g record.Reading) bool {
-	holders := h.mayHaveAnswered(g)
-	return strings.HasPrefix(g.Error, "502") && g.End < g.Begin+giveUpLimit && len(holders) == 1 && h.stoppedWhileCopying(holders[0], g, h.versions[[2]string{g.Host, g.File}]) &&
-		h.missedAnEdit(holders[0], g.Host, "", min(g.End, g.Begin+repairLimit))
 }
 
 // stoppedWhileCopying reports whether a follower of an earlier release was stopped soon after an edit that it still lacks,

@@ -42,8 +42,6 @@ const (
 	Furnish   // a folder, a nickname and a forward
 	KeysOff   // moves the block keys into a file
 	TakeStock // tries all that the member has set up
-	Estrange  // notes that it and Other run releases that cannot talk, as if by a Cut
-	Reconcile // undoes Other's Estrange
 
 	Browse // reads block Other's folder, by each link, until the plan ends
 	Mirror // keeps a copy of block Other's folder until the plan ends

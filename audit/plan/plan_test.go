@@ -63,26 +63,15 @@ func TestAShortFormHasTheSameStepsSooner(t *testing.T) {
 	}
 }
 
-// The steps of one router are taken in order, and those of two routers in none.
-func TestALinkBetweenReleasesChangesOnlyWhileTheRouterThatNotesItIsDown(t *testing.T) {
-	for _, name := range []string{"upgrade-first", "upgrade-followers"} {
+// A cut would excuse two releases that cannot talk.
+func TestNoLinkIsCutDuringAnUpgrade(t *testing.T) {
+	for _, name := range []string{"upgrade", "upgrade-first", "upgrade-followers"} {
 		p, err := New(name, 1, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
-		down, changes := map[int]bool{}, 0
-		for _, s := range p.Steps {
-			switch s.Do {
-			case Stop, Start:
-				down[s.Router] = s.Do == Stop
-			case Estrange, Reconcile:
-				if changes++; !down[s.Router] {
-					t.Errorf("%s: router %d runs during %+v", name, s.Router, s)
-				}
-			}
-		}
-		if changes == 0 {
-			t.Errorf("%s parts no link", name)
+		if slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Do == Cut }) {
+			t.Errorf("%s cuts a link", name)
 		}
 	}
 }

@@ -22,7 +22,7 @@ var scenes = map[string]func(*Plan){
 	"return-tcp":    (*Plan).stageReturnsByTCP,
 	"overload":      (*Plan).stageOverload,
 	"followers":     (*Plan).stageFollowers,
-	"upgrade-first": (*Plan).stageEstrangedUpgraders,
+	"upgrade-first": (*Plan).stageFirstUpgraders,
 
 	"upgrade-followers": (*Plan).stageUpgradingFollowers,
 
@@ -324,25 +324,11 @@ func earlyOrLate(router int) float64 {
 	return []float64{16, 22, 22, 50, 50, 50}[router%6] + float64(router/6)
 }
 
-// stageEstrangedUpgraders has two routers upgrade, then four of their friends, and the others much later.
-// The releases cannot talk, so a link between two counts as cut.
-func (p *Plan) stageEstrangedUpgraders() {
+// stageFirstUpgraders has two routers upgrade, then four of their friends, and the others much later.
+// The two releases must work together meanwhile.
+func (p *Plan) stageFirstUpgraders() {
 	p.Length = 160 * time.Second
 	p.upgrade(earlyOrLate, 62)
-	p.estrange(earlyOrLate)
-}
-
-// estrange counts each link as cut while only one of its ends has upgraded.
-// Each end notes its own part while it is down, so the record never joins two releases, even for an instant.
-func (p *Plan) estrange(upgrades func(router int) float64) {
-	for _, l := range p.Links {
-		for i, early := range l.Ends {
-			if late := l.Ends[1-i]; upgrades(early) < upgrades(late) {
-				p.addWith(upgrades(early), early, Estrange, late)
-				p.addWith(upgrades(late), late, Reconcile, early)
-			}
-		}
-	}
 }
 
 // stageUpgradingFollowers has two thirds of a mesh upgrade, and the rest later. Of three folders, one has only its first holder
@@ -357,13 +343,8 @@ func (p *Plan) stageUpgradingFollowers() {
 		p.addWith(0, 5+i, Mirror, first)
 		p.absent(72, 92, first, off)
 	}
-	upgrades := func(router int) float64 { return []float64{12, 42}[router/early] }
 	for r := range p.Routers {
-		p.add(upgrades(r), r, Stop)
-	}
-	p.estrange(upgrades)
-	for r := range p.Routers {
-		p.add(upgrades(r), r, Start)
+		p.add([]float64{12, 42}[r/early], r, Stop, Start)
 	}
 }
 

@@ -67,10 +67,6 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		return r.takeKeysOff(ctx)
 	case plan.TakeStock:
 		return r.takeStock(ctx)
-	case plan.Estrange:
-		r.note(record.Cut, step.Other, "another release")
-	case plan.Reconcile:
-		r.record.Add(record.Entry{Fault: &record.Fault{At: r.clock.now(), Kind: record.Mend, Router: step.Other, Friend: r.id}})
 	case plan.Browse, plan.Linger, plan.Skim:
 		r.browse(ctx, step.Other, step.Do)
 	case plan.Rewrite:
