@@ -12,4 +12,6 @@ The audit's upgrade plans could record, for a few microseconds, a working link b
 
 **Tried and failed.** Nothing.
 
-**Test.** `plan.TestALinkBetweenReleasesChangesOnlyWhileTheRouterThatNotesItIsDown`.
+**Since then.** The plans upgrade from a release that can talk, and note no such change.
+
+**Test.** `plan.TestNoLinkIsCutDuringAnUpgrade`.

@@ -14,4 +14,6 @@ It came back on the follower's side at 32.6 s, and the follower gave its last an
 **Fix.** It also excuses a follower beyond a split, if a router has come over that was with the first holder 6 s into the split, and the follower lacks an edit from before that router left.
 That record then has no breach in 1,881 readings. Four other records lost 0 to 18 of about 2,000 cases, and kept all their breaches.
 
-**Test.** `check.TestAFollowerBeyondASplitIsExcusedOnlyOnceNewsCanHaveCrossed`.
+**Since then.** The plan no longer splits the mesh, so [the excuse has gone](audit-excuses.md).
+
+**Test.** `check.TestARouterThatCrossesASplitExcusesNoFollower` shows that.

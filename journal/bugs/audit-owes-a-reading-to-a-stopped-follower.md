@@ -14,4 +14,4 @@ The audit's check **served** blamed a second router that had rightly stopped bef
 
 **Not built.** A shorter search. News can cross during a search of any length.
 
-**Test.** `check.TestAReadingDuringAFollowersSearchIsOwedUnlessTheNewsCrossesBeforeThatServes`.
+**Since then.** The plan no longer splits the mesh, so [this excuse has gone](audit-excuses.md), with its test.

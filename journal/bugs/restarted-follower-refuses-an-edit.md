@@ -10,7 +10,7 @@ If a second router hears of an edit just as it returns from missing another, or 
 The same goes for one that was cut off, and hears of an edit before it has caught up. That fits a run of `followers` on crowded cores, with 10 of 2,016 readings refused: a follower returned at 30.6 s, a file of 3 MB was made at 34.8 s, and the first router was cut off at 40.8 s, before any copy was whole. The follower's own state was not recorded. An excuse for that trigger was added to the audit, and taken out again on review, since the cause was only inferred.
 
 **A 502 in place of the refusal.** The follower seeks its first holder for 25 s before it refuses. In one run a [signpost crossed the split](audit-misses-news-that-crosses-a-split.md) in that time, and the follower rightly stopped.
-Two readers of the missing file then had a 502 after 34 and 36 s, while every other file had been served. The audit names that as this bug only if the follower lacked that very file, and the news could come within 30 s of the request.
+Two readers of the missing file then had a 502 after 34 and 36 s, while every other file had been served. The audit [no longer excuses that](audit-excuses.md).
 
 **Mended: a plain restart.** A site's only follower now [stores the earlier edition that it offers](../whole-editions.md), and neither acknowledges nor shows a later one before its disk has that.
 This had been thought unsafe, since the first holder may have published the edit beyond a split. But it can do that only by the follower's acknowledgement, or by a signpost that stops the follower. Among several followers, one that has restarted asks the others.
