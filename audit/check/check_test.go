@@ -101,6 +101,8 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"survives", "other bytes reset a reader that has hardly waited", func(r *record.Record) { loseHolder(r, true, 3, "reset") }},
 		{"survives", "only the holder that was not answering is lost", func(r *record.Record) { loseHolder(r, true, 12, "reset").By.Holder = 1 }},
 		{"invited", "a stranger reaches the service", func(r *record.Record) { r.Arrivals[get].Link = record.WrongPass }},
+		{"invited", "the secret alone reads a page", func(r *record.Record) { r.Requests[get].Link = record.SecretAlone }},
+		{"invited", "the secret alone brings an upload", func(r *record.Record) { r.Arrivals[upload].Link = record.SecretAlone }},
 		{"invited", "a stranger is refused at once", func(r *record.Record) { r.Requests[get].Link, r.Requests[get].By = record.Bare, nil }},
 		{"invited", "a stranger with friends is called offline", func(r *record.Record) {
 			r.Requests[get].Link, r.Requests[get].By, r.Requests[get].Error = record.Bare, nil, offline

@@ -19,15 +19,21 @@ func (h *history) invited(order record.Order, until record.Time) bool {
 		!slices.ContainsFunc(h.Revocations, func(r record.Revocation) bool { return r.Covers(order.Host, order.Link) && r.Begin <= until })
 }
 
+// byCommonPass reports whether an order may travel in a first packet with only the pass that the true secret gives.
+// It must get no answer, but it can arrive, and then fails at once: see journal/bugs/wrong-pass-reaches-a-program.md.
+func byCommonPass(order record.Order) bool {
+	return order.Link == record.SecretAlone && !order.Cookie && (order.Kind == record.Get || order.Kind == record.Download)
+}
+
 func onlyTheInvited(h *history, v *Verdict) {
 	for _, a := range h.Arrivals {
-		if a.Link.Strangers() {
+		if a.Link.Strangers() && !byCommonPass(a.Order) {
 			v.breach(a.At, "%s %s reached router %d by the link %q", a.Kind, a.ID, a.Holder, a.Link)
 		}
 	}
 	for _, q := range h.Requests {
 		if q.Link.Strangers() {
-			early := q.End < q.Begin+giveUpLimit-time.Second && h.runs(q.Reader, q.Begin, q.End+slack) && !h.gaveUpAlone(&q)
+			early := q.End < q.Begin+giveUpLimit-time.Second && h.runs(q.Reader, q.Begin, q.End+slack) && !h.gaveUpAlone(&q) && !byCommonPass(q.Order)
 			v.judge(q.By == nil && !early, q.End, "%s with the link %q ended after %.1f s: %s", describe(&q), q.Link, (q.End - q.Begin).Seconds(), q.Error)
 		}
 	}

@@ -135,8 +135,8 @@ func (r *router) intrude(ctx context.Context) {
 	link := []record.Link{record.Bare, record.WrongSecret, record.WrongPass, record.SecretAlone, record.Revoked, record.Revoked}[rand.N(6)]
 	if r.links[block][link] != "" && !slices.Contains(r.plan.Holds(r.id), block) && r.clock.now() < r.zero+r.plan.Length*9/10 &&
 		(link.Strangers() || r.hasReaders(block)) {
-		// A GET without a credential shows only the common pass, which whoever has had a whole link can work out while none is stopped.
-		r.request(ctx, record.Order{Kind: m.kind, Link: link, Size: m.least, Cookie: link == record.SecretAlone}, block)
+		// A cookie has the holder ask for the pass. Without one, a GET shows only the common pass.
+		r.request(ctx, record.Order{Kind: m.kind, Link: link, Size: m.least, Cookie: link == record.SecretAlone && rand.N(2) == 0}, block)
 	}
 }
 

@@ -1,12 +1,12 @@
 # wrong-pass-reads-pages
 
-State: open. Rank 1. Harm: exposure.
+State: fixed. Rank 1. Harm: exposure.
 
-Until a site has revoked a link, somebody who has had a whole link to it can fetch a page with a link that the owner never gave out, or that an old disk has forgotten.
+Until a site had revoked a link, somebody who had had a whole link to it could fetch a page with a link that the owner never gave out, or that an old disk had forgotten.
 
-**Found by.** The audit's probe with a wrong pass. It was then changed to send a cookie, which makes the holder ask for the pass, and so it no longer shows this.
+**Found by.** The audit's probe with a wrong pass. It was then changed to send a cookie, which makes the holder ask for the pass. Half of those probes now have none again.
 
-**Cause.** A first request proves only [the common pass](../common-pass.md), which the link's secret gives. The link follows, but the answer does not wait for it.
+**Cause.** A first request proves only [the common pass](../common-pass.md), which the link's secret gives. The link follows, but the answer did not wait for it.
 
 **What it does not allow.** No part of a link gives the secret. Any revocation changes the common pass, also at an old disk that has never had the revoked link, since the mesh has a count of revocations.
 So it takes a whole link that has not been revoked.
@@ -33,7 +33,8 @@ And every site would be open to [old key lists](old-key-lists-show-which-link.md
 - Any other proof that all links share. It follows from each link, so it has the same fault.
 - The link's own pass under the slot's key. A recording and a seizure would then show who has read.
 
-**What to try.** The holder could encrypt an answer to the common pass under a new key, and put that in its reply, wrapped for each good link. That costs 4 kB and no round trip, and stops a forgotten link from reading.
-The request would still arrive, and the answer would still show its size and that the site is up. Readers of 0.7.0 would need two round trips.
+**Fix.** An answer that leaves before the link has come begins with a [lock](../locked-answers.md): a new key, wrapped for each good link. It costs no round trip.
 
-**Test.** `node.TestTheTrueSecretWithAWrongPassReadsNothing` and `node.TestALinkThatAnOldDiskHasForgottenReadsNothing` are expected to fail.
+**What is left.** [The request still arrives](wrong-pass-reaches-a-program.md).
+
+**Test.** `node.TestTheTrueSecretWithAWrongPassReadsNothing` and `node.TestALinkThatAnOldDiskHasForgottenReadsNothing` failed before. `session.TestTheKeysOfTheHandshakeOpenNoAnswerBeforeTheLink` plays a reader that keeps no rule.

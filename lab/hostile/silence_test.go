@@ -53,7 +53,7 @@ func newShutOutWith(t *testing.T, gated bool) *shutOut {
 		main, c := key.MainLink(s.Network), key.Sign(s.Network, 1, serving)
 		revoked := main
 		revoked.Pass[0]++
-		h := owner.Holding{Claim: c, Key: serving, Legs: 2, Secret: main.Secret, Admits: func(l claim.Link) bool { return l == main }}
+		h := owner.Holding{Claim: c, Key: serving, Legs: 2, Secret: main.Secret, Passes: []claim.Pass{main.Pass}, Admits: func(l claim.Link) bool { return l == main }}
 		if gated {
 			h.Passes, h.Revoked = []claim.Pass{main.Pass}, []claim.Pass{revoked.Pass}
 		}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/core/slotkey"
 	"lanternwick.org/wick/internal/harness/standin"
 )
@@ -51,4 +53,10 @@ func (r *Router) work(job, done func()) {
 			done()
 		}
 	}))
+}
+
+// quickOpener stands in for keylist.OpenerOf, whose 2 ms are beside the point where nobody guesses.
+func quickOpener(link claim.Link) keylist.Opener {
+	gate := link.Secret.Gate()
+	return sha256.Sum256(append(gate[:], link.Pass[:]...))
 }

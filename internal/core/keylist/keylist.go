@@ -56,6 +56,17 @@ func OpenerOf(link claim.Link) Opener {
 	return Opener(key)
 }
 
+// A Maker makes openers. A simulator of many routers has a quicker one than OpenerOf, for which nil stands.
+type Maker func(claim.Link) Opener
+
+// Of returns a link's opener.
+func (m Maker) Of(link claim.Link) Opener {
+	if m == nil {
+		return OpenerOf(link)
+	}
+	return m(link)
+}
+
 // wrap also unwraps.
 func (o Opener) wrap(salt [16]byte) func(Key) Key {
 	pad := claim.Derive(o, "wick key pad 1", salt[:])

@@ -19,12 +19,13 @@ const (
 	openerRest    = time.Millisecond
 )
 
-// openers has those of all links that inner gates let through. Each takes milliseconds to make, and a block has no tether
+// openers has those of all links that inner gates let through, or that open locks. Each takes milliseconds to make, and a gated block has no tether
 // until it has them all. So they are made beside the loop, and stored for the next start.
 type openers struct {
 	o       *Owner
 	made    map[openerName]keylist.Opener
 	waiting []*block // each lacks some
+	locking []*block // their holders have none so far, which costs their visitors only a round trip
 	working bool
 	unsaved bool
 	task    sched.Task
@@ -38,21 +39,32 @@ func (s *openers) nameOf(link claim.Link) openerName {
 	return openerName(sum[:])
 }
 
-// of returns the openers of a block's links. If any has yet to be made it returns nil, and the block will be woken.
-func (s *openers) of(b *block, links []claim.Link) (all []keylist.Opener) {
+// sort returns the openers that some links have, and the links that have none yet.
+func (s *openers) sort(links []claim.Link) (all []keylist.Opener, lacking []claim.Link) {
 	for _, link := range links {
 		if opener, made := s.made[s.nameOf(link)]; made {
 			all = append(all, opener)
 		} else {
-			b.lacking = append(b.lacking, link)
+			lacking = append(lacking, link)
 		}
 	}
-	if len(b.lacking) == 0 {
+	return all, lacking
+}
+
+// of returns the openers of a block's links. If any has yet to be made it returns nil, and the block will be woken.
+func (s *openers) of(b *block, links []claim.Link) (all []keylist.Opener) {
+	if all, b.lacking = s.sort(links); len(b.lacking) == 0 {
 		return all
 	}
 	s.waiting = append(s.waiting, b)
 	s.o.loop.Wake(&s.task)
 	return nil
+}
+
+// renewLock takes a holder's openers away, and has it given those of its present links.
+func (s *openers) renewLock(b *block) {
+	b.holder.Openers, s.locking = nil, append(s.locking, b)
+	s.o.loop.Wake(&s.task)
 }
 
 // review has the stored openers follow the blocks, after one has been released.
@@ -68,31 +80,51 @@ func (s *openers) run() {
 	for len(s.waiting) > 0 && s.waiting[0].stopped {
 		s.waiting = s.waiting[1:]
 	}
-	if len(s.waiting) > 0 {
-		s.makeSome(s.waiting[0])
-	} else if s.unsaved {
-		s.waiting, s.unsaved = nil, false
+	switch {
+	case len(s.waiting) > 0:
+		s.serveGate(s.waiting[0])
+	case len(s.locking) > 0:
+		s.serveLock(s.locking[0])
+	case s.unsaved:
+		s.waiting, s.locking, s.unsaved = nil, nil, false
 		s.save()
 	}
 }
 
-func (s *openers) makeSome(b *block) {
-	links := b.lacking[:min(len(b.lacking), openersPerJob)]
+func (s *openers) serveGate(b *block) {
+	s.makeSome(b.lacking, func(made int) {
+		if b.lacking = b.lacking[made:]; len(b.lacking) == 0 {
+			b.lacking, s.waiting = nil, s.waiting[1:]
+			s.o.loop.Wake(&b.task)
+		}
+	})
+}
+
+func (s *openers) serveLock(b *block) {
+	all, lacking := s.sort(b.lockedLinks())
+	if len(lacking) > 0 && !b.stopped {
+		s.makeSome(lacking, func(int) {})
+		return
+	}
+	b.holder.Openers, s.locking = all, s.locking[1:]
+	s.o.loop.At(&s.task, s.o.loop.Now()+openerRest)
+}
+
+// makeSome makes the openers of the first links, and then says of how many.
+func (s *openers) makeSome(links []claim.Link, then func(made int)) {
+	links = links[:min(len(links), openersPerJob)]
 	made := make([]keylist.Opener, len(links))
 	s.working = true
 	s.o.Work(func() {
 		for i, link := range links {
-			made[i] = keylist.OpenerOf(link)
+			made[i] = s.o.Opener.Of(link)
 		}
 	}, func() {
 		for i, link := range links {
 			s.made[s.nameOf(link)] = made[i]
 		}
 		s.working, s.unsaved = false, true
-		if b.lacking = b.lacking[len(links):]; len(b.lacking) == 0 {
-			b.lacking, s.waiting = nil, s.waiting[1:]
-			s.o.loop.Wake(&b.task)
-		}
+		then(len(links))
 		s.o.loop.At(&s.task, s.o.loop.Now()+openerRest)
 	})
 }
@@ -102,7 +134,7 @@ func (s *openers) save() {
 	needed := map[openerName]bool{}
 	for _, b := range s.o.order {
 		links, _ := b.gatedLinks()
-		for _, link := range links {
+		for _, link := range append(links, b.lockedLinks()...) {
 			needed[s.nameOf(link)] = true
 		}
 	}

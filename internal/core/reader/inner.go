@@ -46,7 +46,7 @@ func (r *Reader) TakeKeyList(link claim.Link, current *claim.Claim, record []byt
 	if !keylist.Signed(record, current, link.Secret) {
 		return false, false
 	}
-	key, listed := keylist.OpenerOf(link).Open(record)
+	key, listed := r.Opener.Of(link).Open(record)
 	if !listed {
 		return true, false
 	}

@@ -27,6 +27,7 @@ type attachment struct {
 	filled    uint64 // what that answer is to take, if it ends at filledFor; see filledTo
 	filledFor uint64
 	piece     *depot.Opener // the last from a depot that the reader had notice of
+	locked    bool          // a whole lock has passed
 
 	greeting // only at the reader
 }

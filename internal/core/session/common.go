@@ -73,7 +73,7 @@ func (d *dialer) tellName(a *attachment) {
 // takesCommon reports whether a hello may start a stream before its link has come.
 func (m *Manager) takesCommon(a *arrival) bool {
 	h := a.holder
-	return h.Common != claim.Pass{} && a.Name == name{Pass: h.Common} && h.mayAsk(&a.hello) &&
+	return h.Common != claim.Pass{} && a.Name == name{Pass: h.Common} && h.mayAsk(&a.hello) && (len(a.early) == 0 || a.canLock()) &&
 		a.Resume == ticket{} && a.Repeats == 0 && a.Service.Kind == TCP && !a.Service.AmongHolders() &&
 		!m.revoked.has(a.ID, m.Loop.Now()) && !m.mayBeRecording(a) && m.ServesUnnamed != nil && m.ServesUnnamed(h.Block, a.Service)
 }

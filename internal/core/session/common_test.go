@@ -17,6 +17,7 @@ import (
 func newCommonRig() *rig {
 	r := newRig()
 	r.holder.LinkSecret, r.holder.Admits, r.holder.Common = annasLink.Secret, only(annasLink), CommonPass(annasLink.Secret, keylist.Key{})
+	r.holder.Openers = openersOf(annasLink)
 	return r
 }
 
@@ -62,6 +63,7 @@ func TestNoHelloHasALinkInAnySpelling(t *testing.T) {
 	} {
 		r := newRig()
 		r.holder.LinkSecret, r.holder.Common = link.Secret, CommonPass(link.Secret, keylist.Key{})
+		r.holder.Openers = openersOf(link)
 		r.reader.Dial(link, Service{Port: 80}, frontPage(text))
 		r.step(10)
 		found := r.seize(r.hellos[0])
@@ -80,6 +82,7 @@ func TestAnyDoubtOfTheCommonPassCostsOneTrip(t *testing.T) {
 	for name, change := range map[string]func(*rig){
 		"a link is stopped": func(r *rig) { r.holder.Common = CommonPass(annasLink.Secret, keylist.Key{1}) },
 		"it takes none":     func(r *rig) { r.holder.Common = claim.Pass{} },
+		"it has no openers": func(r *rig) { r.holder.Openers = nil },
 		"the port needs it": func(r *rig) { r.server.ServesUnnamed = func(claim.Address, Service) bool { return false } },
 		"it is not fresh":   func(r *rig) { r.reader.Clock = &clock{now: new(r.clock - 100), started: someTime} },
 	} {

@@ -78,7 +78,9 @@ func (o *opening) choose(m *Manager, h *hello, link claim.Link, p *pipe) (shown 
 	if !o.fixed {
 		h.Cover, h.Key = coverSlot, o.capsule.key.ID
 	}
-	o.owesName = o.owesName || h.Withheld
+	if h.Withheld {
+		o.owesName, h.Spare[0] = true, opensLocks
+	}
 	return name{Pass: common.Pass}, early
 }
 

@@ -67,7 +67,7 @@ func newRig() *rig {
 	r := &rig{clock: someTime}
 	r.flows = flow.New(flow.Config{Loop: &r.loop})
 	key, _ := channel.NewKey(&current, serving)
-	r.holder = Holder{Key: key, Common: CommonPass(claim.Secret{}, keylist.Key{})}
+	r.holder = Holder{Key: key, Common: CommonPass(claim.Secret{}, keylist.Key{}), Openers: openersOf(readersLink)}
 	r.reader, r.server = r.manager(0), r.manager(0)
 	r.clock += 30
 	return r
@@ -77,6 +77,7 @@ func (r *rig) manager(floor int64) *Manager {
 	return New(Config{
 		Loop: &r.loop, Source: rand.NewChaCha8([32]byte{byte(len(r.hellos))}), EarlyFloor: floor,
 		Clock:         &clock{now: &r.clock, started: r.clock},
+		Opener:        quickOpener,
 		ServesUnnamed: func(claim.Address, Service) bool { return true },
 		Lookup:        func(claim.Address) (*claim.Claim, bool) { return &current, true },
 		Published:     func(claim.Address, Service) bool { return true },
