@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -151,6 +153,36 @@ func TestAnOrderFromALaterDiskTakesATextThatWasWithdrawnWhileTheSecondRouterWasO
 		d.passDays(history.ErasureDays+1, d.mesh...)
 		d.expectNoTrace(d.copied, "Too candid")
 		d.tells(d.second, "replaced 20 B this router", "history", "essays")
+	})
+}
+
+func TestAnOrderFromALaterDiskTakesManyTextsOfALargeFolder(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		d := newWithdrawal(t)
+		day := func(n int) string { return filepath.Join(d.folder, "diary", fmt.Sprint(n, ".txt")) }
+		for n := range 200 {
+			d.world.write(day(n), fmt.Sprint([]string{"Too candid ", "Present at the order "}[min(n/50, 1)], n))
+		}
+		d.calm(d.first, d.second)
+		putBack := d.copyDisk(d.first)
+		d.second.Kill()
+		time.Sleep(time.Minute)
+		for n := range 45 {
+			d.world.write(day(n), "Less so")
+		}
+		for n := 45; n < 50; n++ {
+			d.check(os.Remove(day(n)))
+		}
+		d.says(d.first, 3, "repeats it", "history", "erase", "essays", "diary")
+		putBack()
+		time.Sleep(time.Minute)
+		d.world.write(day(100), "Spoilt")
+		d.check(d.second.Start(d.ctx))
+		time.Sleep(time.Minute)
+		d.passDays(history.ErasureDays+1, d.mesh...)
+		d.expectNoTrace(d.copied, "Too candid")
+		d.tells(d.second, "replaced 24 B this router", "history", "essays")
 	})
 }
 

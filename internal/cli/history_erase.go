@@ -202,7 +202,7 @@ func (e *erasing) erase(ctx context.Context) error {
 		_ = history.Amend(ctx, e.orderBook(), history.Amendment{Waits: map[string]int64{order.Token: due.UnixMilli()}})
 	}
 	if len(o.untold) > 0 {
-		if err := e.keepAtFriends(ctx, order); err != nil {
+		if err := e.keepAtFriends(ctx, order.Token, o.Briefs); err != nil {
 			e.sayf("An older copy of this router's directory would not repeat the order: %v", err)
 		}
 	}
@@ -215,14 +215,18 @@ func (e *erasing) erase(ctx context.Context) error {
 }
 
 // keepAtFriends lets an order that is not yet delivered outlast this router's disk.
-func (e *erasing) keepAtFriends(ctx context.Context, order history.Order) error {
+func (e *erasing) keepAtFriends(ctx context.Context, token string, briefs []string) error {
 	dir, _, owner, err := e.owner()
 	if err != nil {
 		return err
 	}
 	taken := e.beforeChange()
 	if err := dir.Update(func(s *home.State) error {
-		s.KeepErasure(owner.Network, home.Erasure{Block: home.Link{Link: claim.Link{Block: e.block.Address}}, Token: order.Token, Claim: e.block.Claim.Version(), Order: order.Brief()})
+		for part, brief := range briefs {
+			s.KeepErasure(owner.Network, home.Erasure{
+				Block: home.Link{Link: claim.Link{Block: e.block.Address}}, Token: token, Part: uint8(part), Claim: e.block.Claim.Version(), Order: brief,
+			})
+		}
 		return nil
 	}); err != nil {
 		return err

@@ -150,7 +150,7 @@ func (b *binding) wasLost(v mirror.Version, sealed bool) (lost, sure bool) {
 	case b.isEarlier(v.Until):
 		return true, true
 	}
-	return !sealed && !b.e.had(v.Entry), !sealed && b.e.hasMarks()
+	return !sealed && !b.e.had(v.Entry), !sealed && b.e.speaksOf(v.Name)
 }
 
 // judge takes a version under the path. It returns whether that goes.
@@ -159,7 +159,7 @@ func (b *binding) judge(v mirror.Version, id uint64, sealed bool) (goes bool) {
 	if sealed {
 		name = ""
 	} else if v.End == mirror.Current && b.runs && !b.e.Last {
-		if by, failing, stranded := b.copy.Stranded(v.Entry); stranded && (!b.e.hasMarks() || !b.e.had(v.Entry)) {
+		if by, failing, stranded := b.copy.Stranded(v.Entry); stranded && (!b.e.speaksOf(v.Name) || !b.e.had(v.Entry)) {
 			v.End, v.Until, failed = mirror.Replaced, mirror.Moment{Stamp: by, Time: math.MaxInt64}, failing || b.own
 		}
 	}

@@ -300,6 +300,7 @@ func TestAnOrderBookStaysWithinOneMessageAndTellsWhatItDrops(t *testing.T) {
 		},
 		Scan:    func(context.Context) bool { return files == 0 },
 		Doubted: func() map[FolderID][]string { return nil },
+		Unheard: func(string) []string { return nil },
 		Present: func(string) (edition.Vector, []FolderID, iter.Seq[filelist.Entry]) {
 			return nil, []FolderID{"essays"}, slices.Values([]filelist.Entry{{Name: "a"}, {Name: "b"}}[:files])
 		},

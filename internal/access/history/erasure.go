@@ -72,7 +72,7 @@ func (e *Erasure) complete(site string, given time.Time) {
 func (e *Erasure) take(r Receipt) {
 	e.Takes, e.Open = setOf(e.Takes, r.Takes), slices.ContainsFunc(r.Stays, func(s Stay) bool { return s.Why == Away })
 	if !e.Open {
-		e.Marks, e.Spares, e.Earlier = nil, nil, nil
+		e.Marks, e.Only, e.Spares, e.Earlier = nil, nil, nil, nil
 	}
 }
 

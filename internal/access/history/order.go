@@ -31,6 +31,8 @@ type Order struct {
 	// Marks has one for each folder that was published then, and for each file that those had under the path.
 	// Without any, a follower cannot tell whether a version that it has ended later was still the site's.
 	Marks Set `json:"marks,omitempty"`
+	// Only is empty, except in an order that has come back from friends. Its Marks then speak only of the names with these marks.
+	Only Set `json:"only,omitempty"`
 	// Spares has the marks of the files in an order of release 0.7.0, unless those were over 200.
 	Spares *[]uint64 `json:"spares,omitempty"`
 	// At is when it was given, in Unix milliseconds. An order of release 0.7.0 has only the Day.
@@ -126,14 +128,19 @@ func (o *Order) Mark(published []FolderID, present iter.Seq[filelist.Entry]) {
 	o.Marks = setOf(marks)
 }
 
-func (o Order) hasMarks() bool { return len(o.Marks) > 0 || o.Spares != nil }
+func (o Order) nameMark(name string) uint64 { return binary.BigEndian.Uint64(o.hash("name " + name)) }
+
+// speaksOf reports whether the order says what the site had at a name.
+func (o Order) speaksOf(name string) bool {
+	return o.Spares != nil || len(o.Marks) > 0 && (len(o.Only) == 0 || o.Only.Has(o.nameMark(name)))
+}
 
 // had reports whether the site may still have had a file when the order was given.
 func (o Order) had(e filelist.Entry) bool {
 	if o.Spares != nil {
 		return slices.Contains(*o.Spares, o.mark(e))
 	}
-	return len(o.Marks) == 0 || o.Marks.Has(o.mark(e)) || o.Marks.Has(o.mark(filelist.Entry{Name: e.Name}))
+	return !o.speaksOf(e.Name) || o.Marks.Has(o.mark(e)) || o.Marks.Has(o.mark(filelist.Entry{Name: e.Name}))
 }
 
 // Lacks reports whether an order is for the copy, which has yet to take it. It needs a result of Summaries.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"iter"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -34,12 +33,16 @@ type OrderBook struct {
 	Doubted func() map[FolderID][]string
 	// Present returns what one edition has: its changes, the published folders, and their entries under a path. One whose content is unknown has no hash.
 	Present func(path string) (edition.Vector, []FolderID, iter.Seq[filelist.Entry])
+	// Unheard returns the names under a path whose last change some follower may lack.
+	Unheard func(path string) []string
 }
 
 // A Placing is what an OrderBook answers.
 type Placing struct {
 	// Orders are all that it has, without their marks. A new one is the last, and has them.
 	Orders []Order `json:"orders,omitempty"`
+	// Briefs are the parts of the new order that friends are to keep, if it is not delivered at once.
+	Briefs []string `json:"briefs,omitempty"`
 	// Unfinished says that the new order may spare files which the folder no longer has. Doubted names such files.
 	Unfinished bool                  `json:"unfinished,omitempty"`
 	Doubted    map[FolderID][]string `json:"doubted,omitempty"`
@@ -77,6 +80,7 @@ func (book OrderBook) amend(ctx context.Context, a Amendment) (p Placing, _ erro
 		if a.Order.Mark(published, present); len(a.Order.Marks) > mostMarks {
 			a.Order.Marks = nil
 		}
+		p.Briefs = a.Order.briefs(published, present, book.Unheard(path))
 	}
 	if ctx.Err() != nil { // the member has given up, and would not learn of the order
 		return p, ctx.Err()
@@ -107,37 +111,10 @@ func withinMostMarks(orders []Order) []Order {
 	count := 0
 	for i, o := range slices.Backward(orders) {
 		if count += len(o.Marks); count > mostMarks {
-			orders[i].Marks = nil
+			orders[i].Marks, orders[i].Only = nil, nil
 		}
 	}
 	return orders
-}
-
-// briefest is how long the brief form of an order may be, so that it fits a page of the router's sealed copy.
-const briefest = 700
-
-// Brief returns the order as friends keep it for a first holder's old disk. It has no stamps, which that disk would lack, and marks only if they fit.
-func (o Order) Brief() string {
-	o.Seen, o.Folders = nil, o.Folders[:min(len(o.Folders), 16)]
-	text, _ := json.Marshal(o) // it has no value that could fail
-	if len(text) > briefest && len(o.Marks) > 0 {
-		o.Marks = nil
-		return o.Brief()
-	} else if len(text) > briefest && o.Blind != "" {
-		o.Blind = ""
-		return o.Brief()
-	}
-	return string(text)
-}
-
-// Regained returns a first holder's orders with one in the Brief form, if they lack it. Any later rekey cancels that.
-func Regained(orders []Order, brief string) []Order {
-	var o Order
-	if json.Unmarshal([]byte(brief), &o) != nil || slices.ContainsFunc(orders, func(had Order) bool { return had.Token == o.Token }) {
-		return orders
-	}
-	o.Waits = math.MaxInt64
-	return append(orders[max(0, len(orders)+1-MostOrders):], o)
 }
 
 // Place has a first holder's OrderBook complete an order for a path, and keep it.

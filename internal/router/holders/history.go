@@ -164,7 +164,7 @@ func parseOrders(text string) (orders []history.Order) {
 
 // OrderBook returns a first holder's, without Doubted.
 func (s *Site) OrderBook() history.OrderBook {
-	return history.OrderBook{Change: s.changeOrders, Scan: s.scanForOrder, Present: s.presentUnder, MakeRoom: s.makeRoom}
+	return history.OrderBook{Change: s.changeOrders, Scan: s.scanForOrder, Present: s.presentUnder, Unheard: s.unheardUnder, MakeRoom: s.makeRoom}
 }
 
 // makeRoom lets what a folder has lost so far give way on full disks, if a copy of it is cramped.
@@ -212,16 +212,41 @@ func (s *Site) presentUnder(path string) (edition.Vector, []history.FolderID, it
 	}
 }
 
-// regainOrders puts those of the state into a first holder's book, which lacks them after an old disk.
-func (s *Site) regainOrders() {
-	regained := map[string]bool{}
-	s.onNews(s.running, func() {
-		for _, e := range s.State().Erasures {
-			if b := s.block(); !regained[e.Token] && e.Block.Block == s.Block && b != nil && e.Claim == b.Claim.Version() {
-				regained[e.Token] = true
-				s.changeOrders(s.running, func(orders []history.Order) []history.Order { return history.Regained(orders, e.Order) })
-			}
+func (s *Site) unheardUnder(path string) (names []string) {
+	v := s.view()
+	heard := v.Edition().Vector()
+	for _, h := range cmp.Or(s.block(), &home.Block{}).Holders {
+		if h.Joined() {
+			heard = heard.Within(v.AsFirst().Acknowledged(h.Key))
 		}
+	}
+	for p := range v.Edition().ChangedSince(heard) {
+		if history.IsUnder(p.Name, path) {
+			names = append(names, p.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// regainOrders puts those of the state into a first holder's book, which lacks them after an old disk.
+// All parts go in at once, since a follower binds an order when it first hears of it.
+func (s *Site) regainOrders() {
+	regained := map[home.Erasure]bool{}
+	s.onNews(s.running, func() {
+		b := s.block()
+		due := slices.DeleteFunc(slices.Clone(s.State().Erasures), func(e home.Erasure) bool {
+			return regained[e] || e.Block.Block != s.Block || b == nil || e.Claim != b.Claim.Version()
+		})
+		if len(due) == 0 {
+			return
+		}
+		s.changeOrders(s.running, func(orders []history.Order) []history.Order {
+			for _, e := range due {
+				regained[e], orders = true, history.Regained(orders, e.Order)
+			}
+			return orders
+		})
 	})
 }
 

@@ -67,6 +67,9 @@ func (s First) publishedBut(one home.Key) edition.Vector {
 	return s.shown.With(s.Released...).With(changes...)
 }
 
+// Acknowledged returns the changes that a follower is known to have.
+func (s First) Acknowledged(key home.Key) edition.Vector { return s.Has(nameOf(key)) }
+
 // Reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
 func (s First) Reached(key home.Key) edition.Vector {
 	changes, one, m := s.Has(nameOf(key)), []home.Key{key}, s.With(key)
