@@ -147,38 +147,68 @@ func TestAPageCountsOnlyAtAFriendWhomAnOldDiskWouldAsk(t *testing.T) {
 	})
 }
 
+// restartWithSites gives the first router so many sites with a folder each, whose paths have about so many letters.
+func (w *world) restartWithSites(t testing.TB, sites, letters int) *home.Dir {
+	owner, folder := w.mesh[0], t.TempDir()
+	folder = filepath.Join(folder[:min(len(folder), 24)], strings.Repeat("x", letters-24))
+	owner.Kill()
+	dir, err := home.Open(owner.Dir)
+	w.check(err)
+	w.check(dir.UpdateOwner("local", func(o home.Owner) error {
+		for n := range sites {
+			w.check(o.Mint(fmt.Sprint("site-", n), home.AsBefore))
+			o.State.Blocks[n].Publish(home.Service{Port: 80, Folder: filepath.Join(folder, fmt.Sprint(n)), Listed: true})
+		}
+		return nil
+	}))
+	w.check(owner.Start(w.ctx))
+	w.check(owner.Await(w.ctx, func(s control.Status) bool { return s.CaughtUp }))
+	return dir
+}
+
+// expect300SitesBack adds a reader once the pages have had their time, and puts the disk from before all sites back.
+func (w *world) expect300SitesBack(t testing.TB, dir *home.Dir, putBack func()) {
+	time.Sleep(3 * time.Minute)
+	if said := w.said(w.mesh[0], "link", "add", "site-7", "dora"); strings.Contains(said, onlyOnThisDisk) {
+		t.Fatalf("it says %q", said)
+	}
+	putBack()
+	time.Sleep(30 * time.Second)
+	state, err := dir.State()
+	if w.check(err); len(state.Recalled.Waiting) != 2*300+1 {
+		t.Errorf("%d sites, ports and readers have returned", len(state.Recalled.Waiting))
+	}
+}
+
 func TestFriendsKeepAllThatAnOwnerOf300SitesAdds(t *testing.T) {
 	long.Heavy(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {0, 2}, {1, 2}})
 		w.lastFor(10 * time.Minute)
-		owner, folder := w.mesh[0], t.TempDir()
-		putBack := w.copyDisk(owner)
-		owner.Kill()
-		dir, err := home.Open(owner.Dir)
-		w.check(err)
-		w.check(dir.UpdateOwner("local", func(o home.Owner) error {
-			for n := range 300 {
-				w.check(o.Mint(fmt.Sprint("site-", n), home.AsBefore))
-				o.State.Blocks[n].Publish(home.Service{Port: 80, Folder: filepath.Join(folder[:min(len(folder), 24)], fmt.Sprint(n)), Listed: true})
-			}
-			return nil
-		}))
-		w.check(owner.Start(w.ctx))
-		w.check(owner.Await(w.ctx, func(s control.Status) bool { return s.CaughtUp }))
-		began := time.Now()
-		if said := w.said(owner, "set", "limit_mbit", "50"); !strings.Contains(said, "takes the router about") || time.Since(began) > 5*time.Second {
+		putBack := w.copyDisk(w.mesh[0])
+		dir, began := w.restartWithSites(t, 300, 24), time.Now()
+		if said := w.said(w.mesh[0], "set", "limit_mbit", "50"); !strings.Contains(said, "takes the router about") || time.Since(began) > 5*time.Second {
 			t.Errorf("behind all those, after %v it says %q", time.Since(began), said)
 		}
-		time.Sleep(3 * time.Minute)
-		if said := w.said(owner, "link", "add", "site-7", "dora"); strings.Contains(said, onlyOnThisDisk) {
-			t.Fatalf("it says %q", said)
-		}
-		putBack()
-		time.Sleep(30 * time.Second)
-		state, err := dir.State()
-		if w.check(err); len(state.Recalled.Waiting) != 2*300+1 {
-			t.Errorf("%d sites, ports and readers have returned", len(state.Recalled.Waiting))
-		}
+		w.expect300SitesBack(t, dir, putBack)
+	})
+}
+
+func TestAnOnlyFriendKeepsAllThatAnOwnerOf300SitesAdds(t *testing.T) {
+	long.Heavy(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		w.lastFor(10 * time.Minute)
+		putBack := w.copyDisk(w.mesh[0])
+		w.expect300SitesBack(t, w.restartWithSites(t, 300, 24), putBack)
+	})
+}
+
+func TestAnAdditionThatFriendsHaveNoRoomForIsNoSuccess(t *testing.T) {
+	long.Heavy(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		w.restartWithSites(t, 260, 250)
+		(&office{world: w}).says(w.mesh[0], 3, "stays only on this disk", "link", "add", "site-7", "dora")
 	})
 }

@@ -37,6 +37,7 @@ type app struct {
 	takesBack bool
 	revokesAt string // the block, if it takes back only links of that
 	unsaved   error  // see settle
+	roomless  error  // see awaitKept
 	onlyHere  bool   // awaitKept has said so
 	unkept    string // what the command has changed, if friends' sealed copies do not bring that back
 	fleeting  bool   // this process runs the router, for as long as the browser is open

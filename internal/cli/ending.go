@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,8 @@ import (
 
 // Every command that changes a decision ends here. One that takes something back succeeds only once a friend has stored
 // the news, since that is all that keeps an old disk from undoing it, and all that tells a site's other routers.
-// One that adds something waits until a friend has that, or else succeeds and says so, since losing it lets nobody in.
+// One that adds something waits until a friend has that, or else says so. Losing it lets nobody in, so the command
+// succeeds if the router will pass it on by itself.
 
 // exitUnsaved is the status of a command whose change holds here, and that no friend has stored yet.
 const exitUnsaved = 3
@@ -89,7 +91,10 @@ func (a *app) awaitKept(ctx context.Context) {
 	if errors.Is(err, control.ErrNotRunning) {
 		err = errors.New("the router is not running")
 	}
-	if a.onlyHere = err != nil; a.onlyHere {
+	if a.onlyHere = err != nil; errors.Is(err, control.ErrNoRoomAtFriends) && !a.takesBack {
+		a.roomless = unsavedError{fmt.Errorf("what you add is in effect, but stays only on this disk, since %w.\n"+
+			"Add a friend, or keep a backup with \"wick backup\". You need not repeat the command", err)}
+	} else if a.onlyHere {
 		a.sayf("What you add is only on this disk until a friend's router has stored it, and %v. You need not repeat the command.", err)
 	}
 }
@@ -198,12 +203,12 @@ func isSuperseded(state *home.State, status control.Status, name string) bool {
 }
 
 // outcome returns all that is amiss with a command that has returned err.
-func (a *app) outcome(err error) error { return errors.Join(err, a.unsaved, a.unordered) }
+func (a *app) outcome(err error) error { return errors.Join(err, a.unsaved, a.roomless, a.unordered) }
 
 // exit reports how a command has ended, and returns its status.
 func (a *app) exit(err error) int {
 	status := 1
-	if err == nil && a.unsaved != nil || errors.As(err, new(unsavedError)) {
+	if err == nil && cmp.Or(a.unsaved, a.roomless) != nil || errors.As(err, new(unsavedError)) {
 		status = exitUnsaved
 	} else if err == nil || errors.Is(err, errUnchecked) || errors.Is(err, errAhead) {
 		status = exitUnchecked

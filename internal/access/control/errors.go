@@ -22,13 +22,14 @@ var (
 )
 
 var errorsByCode = map[string]error{
-	"bad-host":    ErrBadHost,
-	"unknown":     ErrUnknown,
-	"unreachable": ErrUnreachable,
-	"offline":     ErrOffline,
-	"refused":     ErrRefused,
-	"superseded":  ErrSuperseded,
-	"stale":       ErrStale,
+	"no-room-at-friends": ErrNoRoomAtFriends,
+	"bad-host":           ErrBadHost,
+	"unknown":            ErrUnknown,
+	"unreachable":        ErrUnreachable,
+	"offline":            ErrOffline,
+	"refused":            ErrRefused,
+	"superseded":         ErrSuperseded,
+	"stale":              ErrStale,
 }
 
 // failure is an error in transit.

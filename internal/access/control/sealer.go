@@ -1,6 +1,12 @@
 package control
 
-import "context"
+import (
+	"context"
+	"errors"
+)
+
+// ErrNoRoomAtFriends is the one error of WaitKept that waiting does not end.
+var ErrNoRoomAtFriends = errors.New("your friends have no room for all that you have")
 
 // A Sealer sends friends a sealed copy of its member's decisions, at a fixed pace.
 type Sealer interface {

@@ -20,6 +20,7 @@ type Copies struct {
 	Ceiling int64
 
 	friends map[Peer]*copyAt
+	alone   bool // the router has just one friend, up or not
 }
 
 type stage int
@@ -195,8 +196,9 @@ func (c *Copies) Ready(friend Peer) bool {
 	return at != nil && at.stage == stored
 }
 
-// KeepOnly forgets the copies at those who are no longer friends.
+// KeepOnly is told all the friends, and forgets the copies at others.
 func (c *Copies) KeepOnly(friends []Peer) {
+	c.alone = len(friends) == 1
 	maps.DeleteFunc(c.friends, func(friend Peer, _ *copyAt) bool { return !slices.Contains(friends, friend) })
 }
 
@@ -251,12 +253,12 @@ func (c *Copies) Refuses(friend Peer) bool { return c.Ready(friend) && c.friends
 
 // Next returns the message with a page for a friend who is Ready. That has the decisions which it is about to lose, and then the items
 // of its share which it lacks or got longest ago: of those first the decisions, by how few friends have them.
-// Its size depends only on how many the friend has had. An item that fits no page is never sent.
+// Its size depends only on how many the friend has had, and on whether there is another friend. An item that fits no page is never sent.
 func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte {
 	at := c.friends[friend]
 	var chosen []Item
 	pageSize := ShortSize
-	if at.pages%longEvery == 0 {
+	if at.pages%c.layout().longEvery == 0 {
 		pageSize = PageSize
 	}
 	left, last := pageSize-overhead, Item{}

@@ -19,9 +19,9 @@ import (
 const (
 	// PageSize lets a page travel in one packet on most paths.
 	PageSize = 1024
-	// ShortSize has room for what most commands add. Pages must be frequent, since commands wait for them, and so all but one in longEvery are short.
+	// ShortSize has room for what most commands add. Pages must be frequent, since commands wait for them, and so most are short.
 	ShortSize = 384
-	longEvery = 4
+	longEvery = 4 // of the pages for one of several friends
 	// Pages is how many a friend keeps. Each new one displaces the oldest.
 	Pages = 128
 

@@ -193,6 +193,34 @@ func TestFriendsShareWhatIsTooMuchForOne(t *testing.T) {
 	}
 }
 
+func TestAnOnlyFriendKeeps300SitesWith480Ports(t *testing.T) {
+	long.Test(t)
+	random, copies, f := rand.New(rand.NewPCG(1, 6)), &Copies{Key: Key{1}}, &friend{}
+	copies.KeepOnly([]Peer{f.peer})
+	f.meet(t, copies)
+	var items []Item
+	for n := range 480 {
+		block := claim.Address{byte(n % 300 >> 8), byte(n % 300)}
+		items = append(items, Item{Kind: Port, Block: block, Name: fmt.Sprintf("%*d", 55+random.IntN(30), n), EndingKey: [32]byte{1}})
+		if n < 300 {
+			items = append(items, Item{Kind: Block, Block: block, Name: "site-123", Data: strings.Repeat("x", 26)})
+			for notice := range 6 {
+				items = append(items, Item{Kind: Notice, Block: block, Name: "twelve bytes", Data: fmt.Sprintf("%32d", notice)})
+			}
+		}
+	}
+	for n := range 3 * Pages {
+		message := copies.Next(f.peer, Mark{}, items, nonceFrom(random))
+		copies.Receive(f.peer, ReadPage(message).Receipt(true))
+		if n >= Pages && slices.ContainsFunc(items, func(item Item) bool { return !item.IsNotice() && len(copies.Keepers(item)) == 0 }) {
+			t.Fatalf("after page %d, the friend lacks a decision", n)
+		}
+	}
+	if !copies.Fit([]Peer{f.peer}, items) {
+		t.Error("they are said not to fit")
+	}
+}
+
 func TestARouterFetchesAgainOnlyWhatItDoesNotKnow(t *testing.T) {
 	copies, f := &Copies{Key: Key{1}}, &friend{}
 	f.meet(t, copies)

@@ -13,11 +13,21 @@ import (
 const (
 	longRoom, shortRoom = PageSize - overhead, ShortSize - overhead
 	allRoom             = Pages / longEvery * (longRoom + (longEvery-1)*shortRoom)
-	// One friend can keep so many bytes of any items, and so many of small ones, since pages are seldom quite full.
-	room, roomForSmall = allRoom * 3 / 4, allRoom * 7 / 8
 	// renewWithin is how many pages before its displacement a decision goes ahead of new ones.
 	renewWithin = 2 * longEvery
 )
+
+// A layout says which of a friend's pages are long. That friend can keep so many bytes of any items, and so many of small ones,
+// since pages are seldom quite full.
+type layout struct{ longEvery, room, roomForSmall int }
+
+// layout gives an only friend none but long pages, since nobody can share them. The pages' pace shows anyway that it gets them all.
+func (c *Copies) layout() layout {
+	if c.alone {
+		return layout{1, Pages * longRoom * 13 / 16, Pages * longRoom * 7 / 8}
+	}
+	return layout{longEvery, allRoom * 3 / 4, allRoom * 7 / 8}
+}
 
 // A need says how much one friend should have an item. The first is the greatest.
 type need int
@@ -58,7 +68,7 @@ func (c *Copies) needOf(friend Peer, item Item) need {
 
 // shareOf returns the items that a friend is to have, in their order.
 func (c *Copies) shareOf(friend Peer, items []Item) []Item {
-	if sizeOf(items) <= roomForSmall {
+	if sizeOf(items) <= c.layout().roomForSmall {
 		return items
 	}
 	needs := map[need][]Item{}
@@ -66,7 +76,7 @@ func (c *Copies) shareOf(friend Peer, items []Item) []Item {
 		n := c.needOf(friend, item)
 		needs[n] = append(needs[n], item)
 	}
-	left, chosen := room, map[Item]bool{}
+	left, chosen := c.layout().room, map[Item]bool{}
 	for _, n := range slices.SortedFunc(maps.Keys(needs), cmp.Compare) {
 		var last Item
 		for _, item := range needs[n] {
@@ -84,12 +94,12 @@ func (c *Copies) Fit(friends []Peer, items []Item) bool {
 		return item.IsNotice() || slices.ContainsFunc(c.Keepers(item), func(keeper Peer) bool { return !slices.Contains(friends, keeper) })
 	})
 	large := slices.DeleteFunc(slices.Clone(due), func(item Item) bool { return item.size() <= shortRoom })
-	return len(large) <= len(friends)*Pages/longEvery && !slices.ContainsFunc(large, func(item Item) bool { return item.size() > longRoom }) &&
-		sizeOf(due) <= len(friends)*room
+	return len(large) <= len(friends)*Pages/c.layout().longEvery && !slices.ContainsFunc(large, func(item Item) bool { return item.size() > longRoom }) &&
+		sizeOf(due) <= len(friends)*c.layout().room
 }
 
 // PagesFor returns about how many pages some items take.
-func PagesFor(items []Item) int { return sizeOf(items) / (roomForSmall / Pages) }
+func (c *Copies) PagesFor(items []Item) int { return sizeOf(items) / (c.layout().roomForSmall / Pages) }
 
 func sizeOf(items []Item) (size int) {
 	var last Item

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/sealed"
 )
@@ -25,7 +26,7 @@ var (
 	errNoFriendUp = errors.New("no friend is up")
 	errThrifty    = fmt.Errorf("that takes %d minutes or more on a costly line", int(thriftyGap.Minutes()))
 	errRefused    = errors.New("no friend who is up can write to their disk")
-	errTooMuch    = errors.New(`the friends who are up have no room for all that you have, so add a friend, or keep a backup with "wick backup"`)
+	errFewUp      = errors.New("the friends who are up have no room for all that you have")
 	errUnknown    = errors.New("an earlier copy of this directory would not know the new friends who are up")
 	errBehind     = errors.New("the router has yet to catch up")
 	errSilent     = fmt.Errorf("none has done so in %v", patience)
@@ -78,11 +79,13 @@ func (e *Exchange) release() {
 	items := e.presentItems(e.histories.After(e.config).Chosen(e.state))
 	e.learnKnown(items)
 	takers, hopeless := e.takers()
-	if hopeless == nil && !e.copies.Fit(takers, items) {
-		hopeless = errTooMuch
+	if all := peersOf(e.state.Friends); len(all) > 0 && !e.copies.Fit(all, items) {
+		hopeless = control.ErrNoRoomAtFriends
+	} else if hopeless == nil && !e.copies.Fit(takers, items) {
+		hopeless = errFewUp
 	}
 	unkept := slices.DeleteFunc(slices.Clone(items), func(item sealed.Item) bool { return item.IsNotice() || e.isKept(item) })
-	if takes := e.pace.timeFor(sealed.PagesFor(unkept)); hopeless == nil && e.current && e.fetchedAll(takers) && takes > longestBacklog {
+	if takes := e.pace.timeFor(e.copies.PagesFor(unkept)); hopeless == nil && e.current && e.fetchedAll(takers) && takes > longestBacklog {
 		hopeless = fmt.Errorf("passing on all that you have added takes the router about %d minutes", int(takes.Minutes())+1)
 	}
 	lacking, now, silent := subjects(unkept), time.Now(), errSilent
