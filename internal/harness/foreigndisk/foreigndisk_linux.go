@@ -1,5 +1,5 @@
 // Package foreigndisk mounts real disks of other systems for tests that run under isolate.Test.
-// A test is skipped if the machine lacks the driver: Debian's ntfs-3g, or exfat-fuse and exfatprogs.
+// A test is skipped if the machine lacks the driver: Debian's ntfs-3g, btrfs-progs, or exfat-fuse and exfatprogs.
 package foreigndisk
 
 import (
@@ -30,6 +30,15 @@ func ExFAT(t *testing.T) string {
 	device := run(t, "losetup", "--find", "--show", format(t, "mkfs.exfat"))
 	defer run(t, "losetup", "--detach", device) // which takes effect once the driver has ended
 	return mount(t, "mount.exfat-fuse", device)
+}
+
+// Btrfs returns the top of an empty disk that copies on writing, and a function that takes a snapshot of it.
+func Btrfs(t *testing.T) (top string, snapshot func()) {
+	image := filepath.Join(t.TempDir(), "image")
+	run(t, "truncate", "--size", "128M", image)
+	run(t, "mkfs.btrfs", "-q", image)
+	top = mount(t, "mount", image)
+	return top, func() { run(t, "btrfs", "subvolume", "snapshot", "-r", top, filepath.Join(top, "snapshot")) }
 }
 
 func format(t *testing.T, command ...string) string {

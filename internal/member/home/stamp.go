@@ -57,14 +57,17 @@ func (d *Dir) readStamp() (string, stampVerdict) {
 	}
 }
 
-// writeStamp frees no room, which a full disk would not give back. If it fails, the state only passes for a copy.
+// writeStamp frees no room, which a full disk would not give back. A stamp that cannot be written over is emptied, and so says nothing.
 func (d *Dir) writeStamp(text string, durable bool) {
 	file, err := os.OpenFile(d.Path(stampFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	if _, err = file.WriteString(text); err == nil && file.Truncate(int64(len(text))) == nil && durable {
+	if _, err = file.WriteString(text); err != nil {
+		text = ""
+	}
+	if file.Truncate(int64(len(text))) == nil && durable {
 		_ = file.Sync()
 	}
 }

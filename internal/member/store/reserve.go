@@ -18,7 +18,7 @@ import (
 // The reserve is a few spare files of random bytes, so that a member can take access away on a full disk. A command
 // writes over a spare and renames it, which needs no new room. Room that it freed first could go to whatever has
 // filled the disk. A file that withdrawals change therefore frees none: it keeps the spare's length, and its
-// old version becomes a spare in turn. The others use spares up, but not the last ones.
+// old version becomes a spare in turn. The others use spares up, but not the last ones. On Btrfs, spares are marked to be written in place.
 const (
 	spares, lastSpares = 4, 2
 	// spareSlack is what a spare has beyond a quarter more than the largest file.
@@ -108,8 +108,8 @@ func (d *Dir) writeInSpare(name string, data []byte) error {
 // makeSpare turns an old version of a file into a spare that tells nothing of it.
 func makeSpare(old, spare string) error {
 	info, err := os.Lstat(old)
-	if err != nil || !ownSpare(info) {
-		return errors.New("the old version is not this directory's alone")
+	if err != nil || !ownSpare(info) || disk.CopiesOnWriting(old) {
+		return errors.New("the old version is not this directory's alone, or cannot be written over")
 	}
 	file, err := os.OpenFile(old, os.O_WRONLY, 0)
 	if err != nil {
@@ -147,7 +147,7 @@ func (d *Dir) shortSpares() (short []string, size int64) {
 		size = max(size, d.unpadded(name)*5/4+spareSlack)
 	}
 	for _, path := range slices.Concat(d.sparesFor(StateFile), d.sparesFor(AllowedFile)) {
-		if info, err := os.Lstat(path); (err != nil || !ownSpare(info) || info.Size() < size) && !slices.Contains(short, path) {
+		if info, err := os.Lstat(path); (err != nil || !ownSpare(info) || info.Size() < size || disk.CopiesOnWriting(path)) && !slices.Contains(short, path) {
 			short = append(short, path)
 		}
 	}
@@ -178,17 +178,35 @@ func (d *Dir) fillReserve() error {
 }
 
 func extendSpare(path string, size int64) error {
-	flags := os.O_WRONLY | os.O_APPEND
-	if info, err := os.Lstat(path); err == nil && ownSpare(info) {
-		size -= info.Size()
-	} else {
-		_ = os.Remove(path) // if it stays, opening fails
-		flags |= os.O_CREATE | os.O_EXCL
+	info, err := os.Lstat(path)
+	switch {
+	case err != nil || !ownSpare(info):
+		return createSpare(path, size)
+	case disk.CopiesOnWriting(path): // as one of release 0.7.0, which is better than none
+		next := path + ".new"
+		if err := createSpare(next, size); err != nil {
+			return errors.Join(err, os.Remove(next))
+		}
+		return disk.Rename(next, path)
 	}
-	file, err := os.OpenFile(path, flags, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(file, rand.Reader, size) // zeros take no room on a disk that compresses
+	return fillSpare(file, size-info.Size())
+}
+
+func createSpare(path string, size int64) error {
+	_ = os.Remove(path) // if it stays, opening fails
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	disk.WriteInPlace(file)
+	return fillSpare(file, size)
+}
+
+func fillSpare(file *os.File, more int64) error {
+	_, err := io.CopyN(file, rand.Reader, more) // zeros take no room on a disk that compresses
 	return errors.Join(err, file.Close())
 }
