@@ -3,12 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"reflect"
 	"slices"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -113,18 +110,9 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 			return seed, err
 		}
 	}
-	stopped, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	defer stop()
-	typed := make(chan error, 1)
-	go func() { typed <- a.confirmPaper(network, seed, beyond) }()
-	var err error
-	select {
-	case err = <-typed:
-		if err != nil && a.interactive() && !errors.Is(err, errStopped) {
-			err = notTypedError{err}
-		}
-	case <-stopped.Done():
-		err = errStopped
+	_, err := privately(cmd.Context(), a, func() (phrase.Seed, error) { return a.confirmPaper(network, seed, beyond) })
+	if err != nil && !errors.Is(err, errStopped) && a.interactive() {
+		err = notTypedError{err}
 	}
 	if err == nil {
 		if err = a.eraseKeys(dir, network, seed); err == nil {
@@ -175,22 +163,21 @@ func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
 }
 
 // confirmPaper has the member type a phrase, which a terminal first shows.
-func (a *app) confirmPaper(network string, seed phrase.Seed, beyond []string) error {
+func (a *app) confirmPaper(network string, seed phrase.Seed, beyond []string) (phrase.Seed, error) {
 	if a.interactive() {
 		if err := a.showWords(network, []phrase.Seed{seed}, beyond); err != nil {
-			return err
+			return seed, err
 		}
 		a.sayf("To be sure of your copy, read from the paper and not from the screen.")
 	} else {
 		a.sayBeyond(beyond)
 	}
-	_, err := a.readPhrase(func(typed phrase.Seed) error {
+	return a.askForPhrase(func(typed phrase.Seed) error {
 		if typed != seed {
 			return errOtherPhrase
 		}
 		return nil
 	})
-	return err
 }
 
 func onePhraseCovers(network claim.Network, ring *home.Keyring, seed phrase.Seed) bool {

@@ -35,13 +35,16 @@ func Run(ctx context.Context, sockets network.Network, out, progress io.Writer, 
 	a := &app{in: os.Stdin, out: out, progress: progress, sockets: sockets}
 	root := rootCommand(a)
 	root.SetArgs(expandHome(root, plainFlags(root, args)))
-	return a.exit(root.ExecuteContext(ctx))
+	err := root.ExecuteContext(ctx)
+	a.dropTypedAhead()
+	return a.exit(err)
 }
 
 func rootCommand(a *app) *cobra.Command {
 	root := &cobra.Command{
 		Use: "wick", Version: versionText(), SilenceErrors: true, SilenceUsage: true,
-		PersistentPreRun: func(*cobra.Command, []string) {
+		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
+			a.awaitsPhrase = cmd.Name() == "recover" || cmd.Flags().Changed("phrase")
 			if a.path == "" {
 				a.path, a.pathErr = home.DefaultPath()
 			}

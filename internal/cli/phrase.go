@@ -57,10 +57,24 @@ func (a *app) printPhrases(network string, owner home.Owner) error {
 	case len(seeds) == 0:
 		return errors.New("the phrase is not on this router: use your paper, or name a backup of all your sites with --keys FILE")
 	}
-	err := a.showWords(network, seeds, beyond)
+	err := a.showWordsAWhile(network, seeds, beyond)
 	if later := owner.Unproven(); len(later) > 0 {
 		a.sayf("A later copy of this disk had %s, which may have another phrase. Keep any paper that you have, and test it with \"wick keys recover --check\".", orElse(later, ""))
 	}
+	return err
+}
+
+// showWordsAWhile leaves them in a file or a pipe, but not in a terminal.
+func (a *app) showWordsAWhile(network string, seeds []phrase.Seed, beyond []string) error {
+	if !isTerminal(a.out) || !a.hasSecondScreen() {
+		return a.showWords(network, seeds, beyond)
+	}
+	_, err := privately(context.Background(), a, func() (string, error) {
+		if err := a.showWords(network, seeds, beyond); err != nil {
+			return "", err
+		}
+		return a.readPasted("Press Enter once you have copied the words. They then leave the screen.", 100, func(string) bool { return true })
+	})
 	return err
 }
 
@@ -213,6 +227,12 @@ func (a *app) keepRecovered(ctx context.Context, mesh home.Mesh, seed phrase.See
 // readPhrase never takes the phrase as an argument, which would leave it in the shell's history.
 // In a terminal it asks again after a mistake, which includes a phrase that a non-nil check refuses.
 func (a *app) readPhrase(check func(phrase.Seed) error) (phrase.Seed, error) {
+	a.awaitsPhrase = false
+	return privately(context.Background(), a, func() (phrase.Seed, error) { return a.askForPhrase(check) })
+}
+
+// askForPhrase is readPhrase within a dialogue that is held privately.
+func (a *app) askForPhrase(check func(phrase.Seed) error) (phrase.Seed, error) {
 	prompt := fmt.Sprintf("Type the %d words of your recovery phrase:", phrase.Words)
 	for {
 		text, err := a.readPasted(prompt, phrase.MaxText, func(text string) bool { return len(phrase.Split(text)) >= phrase.Words })

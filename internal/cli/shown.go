@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"os"
@@ -38,14 +39,19 @@ func (a *app) askForShown(dir *home.Dir) (seed phrase.Seed, typed bool, err erro
 	if mark == nil {
 		return seed, false, err
 	}
-	a.sayf("An earlier run showed you a phrase and was cut off. If you have copied all its words, they are still good.\n" +
-		"If not, only press Enter, and you get a new phrase.")
-	seed, gaveUp := a.readPhrase(func(typed phrase.Seed) error {
-		if !bytes.Equal(markOf(typed), mark) {
-			return errors.New("that is not the phrase that was shown")
-		}
-		return nil
+	seed, gaveUp := privately(context.Background(), a, func() (phrase.Seed, error) {
+		a.sayf("An earlier run showed you a phrase and was cut off. If you have copied all its words, they are still good.\n" +
+			"If not, only press Enter, and you get a new phrase.")
+		return a.askForPhrase(func(typed phrase.Seed) error {
+			if !bytes.Equal(markOf(typed), mark) {
+				return errors.New("that is not the phrase that was shown")
+			}
+			return nil
+		})
 	})
+	if errors.Is(gaveUp, errStopped) {
+		return seed, false, gaveUp
+	}
 	return seed, gaveUp == nil, nil
 }
 
