@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,4 +33,11 @@ func SetMemo(name, text string) {
 func Memo(name string) string {
 	text, _ := os.Readlink(memoPath(name))
 	return text
+}
+
+// Booted returns when the machine started, as its clock has it now. That moves only if the clock is set, as after the machine has stood still unawares.
+func Booted() time.Time {
+	var now, up unix.Timespec
+	_, _ = unix.ClockGettime(unix.CLOCK_REALTIME, &now), unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // every kernel has both
+	return time.Unix(0, now.Nano()-up.Nano())
 }

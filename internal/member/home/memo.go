@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"path/filepath"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
@@ -12,6 +13,10 @@ import (
 
 // A snapshot that was put back has the very bytes of a directory that was left alone. So the machine's memory has a hash of the last
 // state that was written. A state that matches is no snapshot. Any other may be one, as after each start of the machine.
+// A virtual machine can be put back with its memory. Its clock is then set forward, so the memory also has what that said of the machine's start.
+
+// clockSlack is how far the clock may be set without a doubt.
+const clockSlack = 10 * time.Second
 
 func (d *Dir) memoName() string {
 	path, _ := filepath.Abs(d.Path("")) // another name finds no memo, which is safe
@@ -32,7 +37,18 @@ func (d *Dir) stateSum() string {
 	return hex.EncodeToString(sum[:])
 }
 
-func (d *Dir) remember() { disk.SetMemo(d.memoName(), d.stateSum()) }
+func (d *Dir) remember() {
+	disk.SetMemo(d.memoName(), d.stateSum())
+	disk.SetMemo(d.bootMemoName(), disk.Booted().Format(time.RFC3339))
+}
+
+func (d *Dir) bootMemoName() string { return d.memoName() + "-boot" }
+
+// ranSinceMemo reports whether the machine's clock has kept pace with the machine since the last state was written, if any was.
+func (d *Dir) ranSinceMemo() bool {
+	then, err := time.Parse(time.RFC3339, disk.Memo(d.bootMemoName()))
+	return !d.HasMemo() || err == nil && disk.Booted().Sub(then).Abs() <= clockSlack
+}
 
 // HasMemo reports whether the machine remembers any state of this directory.
 func (d *Dir) HasMemo() bool { return disk.Memo(d.memoName()) != "" }

@@ -59,6 +59,31 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	}
 }
 
+// revokedLinkAfterASnapshotWithMemory returns an error if a machine that is put back whole, and whose clock is then set forward, gives out a revoked link.
+func revokedLinkAfterASnapshotWithMemory(t *testing.T, setForward time.Duration) error {
+	d := newDir(t)
+	check(t, mint(d, "essays"))
+	revoked, _, err := linkFor(d, "ada", Mesh{})
+	check(t, err)
+	putBack := snapshotOf(t, d)
+	alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") })
+	putBack()
+	d.remember()
+	disk.SetMemo(d.bootMemoName(), disk.Booted().Add(-setForward).Format(time.RFC3339))
+	if link, _, _ := linkFor(d, "ada", Mesh{}); link == revoked {
+		return errors.New("it gives out the revoked link")
+	}
+	return nil
+}
+
+func TestAMachineThatIsPutBackWithItsMemoryGivesOutNoRevokedLink(t *testing.T) {
+	check(t, revokedLinkAfterASnapshotWithMemory(t, time.Minute))
+}
+
+func TestAMachineThatIsPutBackWithItsClockGivesOutNoRevokedLink(t *testing.T) {
+	knownbug.Expect(t, "memory-snapshot-with-its-clock", revokedLinkAfterASnapshotWithMemory(t, 0))
+}
+
 func TestAfterTheMachinesStartOneCatchUpEndsTheDoubt(t *testing.T) {
 	d := newDir(t)
 	check(t, mint(d, "essays"))

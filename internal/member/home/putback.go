@@ -14,7 +14,7 @@ import (
 func (d *Dir) stateToChange() (*State, error) {
 	state, err := d.State()
 	stamp, verdict := d.readStamp()
-	if err != nil || verdict == stampFits && d.remembered() {
+	if err != nil || verdict == stampFits && d.remembered() && d.ranSinceMemo() {
 		return state, err
 	}
 	for i := range state.Invitations {
