@@ -5,7 +5,7 @@ package disk
 import "golang.org/x/sys/unix"
 
 // Room returns how many bytes the disk that holds a path has free for this user, and how many it has in all.
-// A disk that can take no more files has none free.
+// A disk that can take few more files has none free.
 func Room(path string) (free, total int64, err error) {
 	var s unix.Statfs_t
 	if err := unix.Statfs(path, &s); err != nil {
@@ -16,9 +16,19 @@ func Room(path string) (free, total int64, err error) {
 }
 
 func roomIn(s *unix.Statfs_t) (free, total int64) {
-	const fewFiles = 16
-	if s.Files > fewFiles && s.Ffree < fewFiles {
+	if takesFewFiles(s) {
 		s.Bavail = 0
 	}
 	return int64(s.Bavail) * blockUnit(s), int64(s.Blocks) * blockUnit(s)
+}
+
+// TakesFewFiles reports whether the disk that holds a path is down to its last inodes, which other programs need.
+func TakesFewFiles(path string) bool {
+	var s unix.Statfs_t
+	return unix.Statfs(path, &s) == nil && takesFewFiles(&s)
+}
+
+func takesFewFiles(s *unix.Statfs_t) bool {
+	const least, most = 16, 4096
+	return s.Files > least && int64(s.Ffree) < min(max(int64(s.Files/8), least), most)
 }

@@ -11,3 +11,6 @@ func Room(path string) (free, total int64, err error) {
 	}
 	return int64(available), int64(all), err
 }
+
+// TakesFewFiles is false, since this system does not count them.
+func TakesFewFiles(string) bool { return false }

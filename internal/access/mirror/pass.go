@@ -143,6 +143,7 @@ func (p *pass) work(ctx context.Context) error {
 		ticks = ticker.C
 	}
 	for {
+		p.reckon = p.reckon || disk.TakesFewFiles(p.Folder) // no write would fail before the last was gone
 		p.lock()
 		changed := p.changed
 		p.mu.Unlock()

@@ -12,7 +12,6 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -191,15 +190,38 @@ func TestAFileThatKeepsChangingUsesUpNoDisksInodes(t *testing.T) {
 	for i := range 280 {
 		write(t, top, files{fmt.Sprint("other", i): ""})
 	}
-	var breach error
-	for i := 0; i < 60 && breach == nil; i++ {
+	for i := range 60 {
 		write(t, s.site.Path, files{"log": fmt.Sprint(i)})
 		_, _ = s.deleting().Sync(t.Context()) // it may stop
 		if free := filesLeft(t, top); free < 35 {
-			breach = fmt.Errorf("after %d versions, the disk can take %d more files", i, free)
+			t.Fatalf("after %d versions, the disk can take %d more files", i, free)
 		}
 	}
-	knownbug.Expect(t, "bin-uses-up-inodes", breach)
+}
+
+func TestAFollowerKeepsEveryVersionAndAsksBeforeTheLastInodes(t *testing.T) {
+	long.Test(t)
+	if !isolate.Test(t) {
+		return
+	}
+	onStage(t, func(s *stage) {
+		top := mountDisk(s.T, s.TempDir(), "size=64m,nr_inodes=400")
+		f := s.follower(filepath.Join(top, "copy"))
+		s.put(files{"log": "first"})
+		for i := range 250 {
+			s.put(files{"log": fmt.Sprint(i)})
+		}
+		oldest, _ := filepath.Glob(filepath.Join(f.Folder, BinFolder, "*", "*", "log"))
+		if text, _ := os.ReadFile(oldest[0]); string(text) != "first" {
+			s.Errorf("the bin begins with %q", text)
+		}
+		if free := filesLeft(s.T, top); free < 35 || !f.Cramped() {
+			s.Fatalf("the disk can take %d more files, and the member is asked: %v", free, f.Cramped())
+		}
+		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
+		time.Sleep(time.Minute)
+		f.expect(files{"log": "249"})
+	})
 }
 
 func filesLeft(t *testing.T, top string) int {
