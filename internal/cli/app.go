@@ -112,6 +112,17 @@ func (a *app) claimed(ctx context.Context) (func(claim.Address) bool, error) {
 	}, nil
 }
 
+// versionAt returns that of the claim which the router has on an address.
+func (a *app) versionAt(ctx context.Context, at claim.Address) (uint64, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, control.AnswerWait, control.ErrSilent)
+	defer cancel()
+	claims, err := a.router().Claims(ctx, []claim.Address{at})
+	if err != nil || len(claims) == 0 {
+		return 0, withCause(ctx, err)
+	}
+	return claims[0].Version(), nil
+}
+
 // printf writes a line of the result.
 func (a *app) printf(format string, args ...any) { a.write(a.out, format, args) }
 

@@ -27,7 +27,11 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 		}
 		had, shared, restored := breadths(s), s.ServedElsewhere(), restoredPorts(s)
 		unboxed = s.UnboxedLinks()
+		spares := len(s.Spares)
 		err := change(s)
+		if len(s.Spares) > spares { // the notice of a spare link takes nothing back
+			taken.withdrawn = len(s.Withdrawn)
+		}
 		taken.elsewhere = s.NoLongerServed(shared)
 		for name, has := range breadths(s) {
 			if was, ok := had[name]; ok && (has.parts < was.parts || has.main != was.main) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,12 @@ func linkAddCommand(a *app) *cobra.Command {
 			return keysErr
 		}
 		mesh := a.newsWithin(cmd.Context(), linkGrace)
+		var unasked error
+		mesh.Version = func(at claim.Address) uint64 {
+			version, err := a.versionAt(cmd.Context(), at)
+			unasked = cmp.Or(unasked, err)
+			return version
+		}
 		var link claim.Link
 		if old != "" {
 			if old, err = resolve(owner.State, old); err != nil {
@@ -71,18 +78,18 @@ func linkAddCommand(a *app) *cobra.Command {
 			learnReaderKey(owner, keysErr, b)
 			lasting = b.Links.ReaderKey != home.Key{}
 			link, spare, err = s.LinkFor(b, reader, mesh)
-			return err
+			return cmp.Or(err, unasked)
 		}); err != nil {
 			return err
 		}
 		switch {
 		case spare:
-			a.sayf("The router has yet to learn from a friend which links were revoked elsewhere. So this is a further link for %s,\n"+
-				"which your phrase alone cannot bring back. While a friend is up, this command prints one that it can.", reader)
+			a.sayf("The router has yet to learn from a friend which links were revoked elsewhere. So this is a further link for %s.%s", reader,
+				either(lasting, "\nYour phrase can bring it back only once the router has run with a friend up.", ""))
 		case !mesh.Current:
 			a.sayf("The mesh could not be asked whether this link was revoked elsewhere. If it was, it will not work, and \"wick status\" will say so.")
 		}
-		if !lasting && !spare {
+		if !lasting {
 			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", naming.Quote(args[0]))
 		}
 		if slices.Contains(had, link.Host()) && a.attended() {

@@ -1,14 +1,17 @@
 # phrase-misses-a-random-link
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-A reader who is added after the computer's start, and before the router has caught up with a friend, gets a random link. After a recovery from the phrase alone, that link opens nothing until you run `wick link add` with `--link`.
+A reader who was added after the computer's start, and before the router had caught up with a friend, got a random link that a recovery from the phrase alone did not bring back.
 
 **Found by.** An independent test of [sealed copies with receipts](../testing-saved-at-a-friend.md), by a model.
 
-**Cause.** The link that the reader's name gives [may have been revoked](stopped-router-gives-out-revoked-link.md), and the phrase can work out no other. On systems other than Linux, that is so whenever no friend is up.
-The command says so. A backup and friends' sealed copies have the link.
+**Cause.** The link that the reader's name gives [may have been revoked](stopped-router-gives-out-revoked-link.md), and the phrase could work out no other.
 
-**Fix.** None is built. A notice in the mesh could tell the phrase of each such link, for one more record for each reader.
+**Fix.** Such a link derives from a random number, and a notice has that number in the place of its moment. `wick link add` looks for those notices. Each belongs to the link that the name gave then, so that removing the reader on a disk which never knew the spare ends that too.
 
-**Test.** `home.TestThePhraseBringsBackALinkFromBeforeTheRouterCaughtUp`, which is expected to fail.
+**What it does not bring back.** A spare from before this release, one whose notice never reached a friend, and one beside a link that had indeed been revoked. `--link` still lets those in.
+
+**Cost.** One more record in the mesh for each such link. The command does not wait for it.
+
+**Test.** `home.TestThePhraseBringsBackALinkFromBeforeTheRouterCaughtUp`. Its recovered router now has the mesh's notices, as a real one does.

@@ -166,6 +166,7 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 		}
 		b.issue(name, mesh)
 	}
+	b.findSpares(name, mesh)
 	r := b.Links.reader(name)
 	return r.Link.Link, b.resumeReader(r)
 }
@@ -207,18 +208,11 @@ func (s *State) LinkFor(b *Block, name string, mesh Mesh) (_ claim.Link, spare b
 		if b.Links.inForce() >= mostInForce {
 			return claim.Link{}, false, b.errFull()
 		}
-		link = b.AddSpare(name)
+		link = s.addFindableSpare(b, name, link)
 		s.Spares, s.Unchecked = append(s.Spares, Link{link}), true
 		return link, true, nil
 	}
 	return link, false, err
-}
-
-// AddSpare gives a reader a further link. It is random, so it cannot have been revoked, and no name brings it back.
-func (b *Block) AddSpare(name string) claim.Link {
-	link := b.Links.derived(RandomKey(), name, 0)
-	b.Links.Readers = append(b.Links.Readers, Reader{Name: name, Link: link})
-	return link.Link
 }
 
 // derived returns the link that a key makes for a name, after so many others.

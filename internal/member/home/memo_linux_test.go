@@ -101,8 +101,14 @@ func TestThePhraseBringsBackALinkFromBeforeTheRouterCaughtUp(t *testing.T) {
 	restartMachine(d)
 	link, _, err := linkFor(d, "ada", Mesh{})
 	check(t, err)
-	must(recovered.AddReader("ada", Mesh{}))
-	knownbug.Expect(t, "phrase-misses-a-random-link", breachIf(!recovered.Admits(link), "the reader's name does not let the link in again"))
+	afterRemoval := recovered
+	if must(recovered.AddReader("ada", meshOf(d))); !recovered.Admits(link) {
+		t.Error("the reader's name does not let the link in again")
+	}
+	alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") })
+	if must(afterRemoval.AddReader("ada", meshOf(d))); afterRemoval.Admits(link) {
+		t.Error("it lets a revoked one in")
+	}
 }
 
 func TestASnapshotFromBeforeTheStartRevivesNoInvitation(t *testing.T) {
