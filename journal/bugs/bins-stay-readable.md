@@ -1,6 +1,6 @@
 # bins-stay-readable
 
-State: not shown. Rank 3. Harm: exposure.
+State: open. Rank 3. Harm: exposure.
 
 A text that you withdraw stays readable for 30 days at a second router, and for good in the bin of a mirror or a restore.
 
@@ -8,4 +8,6 @@ A text that you withdraw stays readable for 30 days at a second router, and for 
 
 **Cause.** Copies keep what they replace, so that an accident loses nothing.
 
-**Why no test shows it.** Nobody has tried to write one yet.
+**Weighed.** A second router could seal each version at once. But mending an old disk, and every restore, would then need the phrase, and a member who has lost that would lose those versions. A mirror's bin is its reader's own. `wick history erase` removes a text sooner. Nothing was built.
+
+**Test.** `e2e.TestAWithdrawnTextIsNotLeftReadableAtASecondRouter` is expected to fail.
