@@ -120,7 +120,7 @@ func (r *restoring) run(ctx context.Context) error {
 		return err
 	}
 	isOwn := slices.ContainsFunc(r.folders, func(s home.Service) bool { return sameFolder(target, s.Top()) })
-	if other := publisherOf(r.keepers.state, target, r.block.Name); other != nil && !isOwn {
+	if other := publisherOf(r.keepers.state, target); other != nil && !isOwn {
 		return fmt.Errorf("%s overlaps what %s publishes, whose readers would get these files: choose another folder", target, other.Name)
 	}
 	r.tellOfAbsent(&r.keepers)
