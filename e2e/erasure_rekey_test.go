@@ -198,3 +198,24 @@ func TestNoRestoreWritesIntoWhatAnotherSitePublishes(t *testing.T) {
 		d.run(d.first, "history", "restore", "essays", d.folder, "--at", then)
 	})
 }
+
+func TestNoRestoreWritesBelowItsOwnSite(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		d := newWithdrawal(t)
+		d.fails(d.first, "overlaps what essays publishes", "history", "restore", "essays", filepath.Join(d.folder, "then"), "--at", d.calm(d.first, d.second))
+	})
+}
+
+func TestASecondRouterLeavesNoErasureUndoneUnasked(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		d := newWithdrawal(t)
+		d.run(d.first, eraseLamps...)
+		d.fails(d.second, "would never happen", "site", "give-up", "essays")
+		d.run(d.first, "holder", "remove", "essays", d.second.Name)
+		d.fails(d.second, "would never happen", "site", "forget", "essays")
+		d.run(d.second, "history", "erase", "essays", "/", "--cancel")
+		d.run(d.second, "site", "forget", "essays")
+	})
+}

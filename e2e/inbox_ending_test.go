@@ -59,6 +59,14 @@ func TestClosingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
 	})
 }
 
+func TestASecondRouterThatGivesAnInboxUpTellsOfItsDeliveries(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOfficeWithADeliveryWaiting(t)
+		o.says(o.second, 0, "it has 1 sealed file", "site", "give-up", "kept")
+	})
+}
+
 func TestUnlistingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {

@@ -145,8 +145,14 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := naming.Clean("site", args[0])
+			if err != nil {
+				return err
+			} else if err := a.checkLeaving(name); err != nil {
+				return err
+			}
 			a.takesBack = true
-			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
+			return a.changeNamed(cmd.Context(), name, func(s *home.State, b *home.Block) error {
 				if b.Standing == home.Held && s.Following(b.Address) == nil && slices.ContainsFunc(b.Holders, home.Holder.Joined) {
 					return fmt.Errorf("other routers would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
 				}
@@ -174,8 +180,8 @@ func blockForgetCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if state, err := a.state(); err == nil && state.Block(name) != nil && state.Following(state.Block(name).Address) != nil {
-				a.sayUncollected(state.Following(state.Block(name).Address))
+			if err := a.checkLeaving(name); err != nil {
+				return err
 			}
 			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
 				if err := checkNoSpoolIsOrphaned(owner.State.Block(name)); err != nil {

@@ -109,7 +109,7 @@ func (a *app) sayCollected(result control.Collection, follower, remedy string) {
 	a.sayf("They stay sealed on its disk. To collect them, %s.", remedy)
 }
 
-// sayUncollected is for a follower that is about to forget a block.
+// sayUncollected is for a follower that is about to forget a block, or to give it up.
 func (a *app) sayUncollected(f *home.Following) {
 	if n := uncollectedIn(string(f.Folder)); n > 0 {
 		a.sayf("Keep %s: it has %s that the inbox's owner has yet to collect. They can once this router has joined again.", printable(string(f.Folder)), plural(n, "sealed file"))

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A follower serves only what came from the site. Once it takes the block over, its copy is published like any folder.
@@ -77,9 +78,30 @@ func (a *app) sayBinLeft(top string) {
 
 // checkErasures refuses to leave a copy in which an order waits. A new invitation voids those anyway. The Following may be nil.
 func checkErasures(f *home.Following, invitation claim.Link, path string) error {
-	if f == nil || f.Invitation().Pass != invitation.Pass || locateWithin(string(f.Folder), awakeTime).err != nil || sameFolder(string(f.Folder), path) ||
-		!(&history.Keeper{Site: f.Link.Block.Host(), Folders: f.Places}).HasErasures() {
+	if f == nil || f.Invitation().Pass != invitation.Pass || !hasErasures(f) || sameFolder(string(f.Folder), path) {
 		return nil
 	}
 	return fmt.Errorf("an erasure waits in %s, and would never happen: join with that folder, or first move all of it to the new place, or delete it", printable(string(f.Folder)))
+}
+
+func hasErasures(f *home.Following) bool {
+	return locateWithin(string(f.Folder), awakeTime).err == nil && (&history.Keeper{Site: f.Link.Block.Host(), Folders: f.Places}).HasErasures()
+}
+
+// checkLeaving comes before a second router stops following a site. Nothing then erases in its copy, or hands its deliveries on.
+func (a *app) checkLeaving(name string) error {
+	state, err := a.state()
+	if err != nil || state.Block(name) == nil {
+		return nil //nolint:nilerr // the change itself says what is wrong
+	}
+	b := state.Block(name)
+	f := state.Following(b.Address)
+	if f == nil {
+		return nil
+	} else if b.Standing != home.GivenUp && hasErasures(f) {
+		return fmt.Errorf("an erasure that the site's owner has ordered waits in %s, and would never happen: first delete that folder, or wait for the day that \"wick status\" gives. "+
+			"To keep those versions against the owner's wish, run \"wick history erase %s / --cancel\"", printable(string(f.Folder)), naming.Quote(name))
+	}
+	a.sayUncollected(f)
+	return nil
 }
