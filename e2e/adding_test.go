@@ -23,8 +23,13 @@ const onlyOnThisDisk = "only on this disk"
 // said runs a command that must succeed, in virtual time, and returns what it says beside its result.
 func (w *world) said(r *localmesh.Router, args ...string) string {
 	w.Helper()
+	return w.saidWith(0, r, args...)
+}
+
+func (w *world) saidWith(want int, r *localmesh.Router, args ...string) string {
+	w.Helper()
 	var out, said strings.Builder
-	if status := cli.Run(w.ctx, w.host.(*memhost.Host).Network(), &out, &said, append([]string{"--dir", r.Dir}, args...)); status != 0 {
+	if status := cli.Run(w.ctx, w.host.(*memhost.Host).Network(), &out, &said, append([]string{"--dir", r.Dir}, args...)); status != want {
 		w.Fatalf("wick %v exits with %d: %s", args, status, &said)
 	}
 	return said.String()
@@ -73,7 +78,7 @@ func TestACommandSaysAtOnceThatWhatItAddsIsOnlyOnThisDisk(t *testing.T) {
 		"no room": func(w *world, owner, _ *localmesh.Router) {
 			folder := filepath.Join(w.TempDir(), strings.Repeat(strings.Repeat("x", 99)+"/", sealed.PageSize/100))
 			w.check(os.MkdirAll(folder, 0o700))
-			w.run(owner, "publish", folder, "--as", "essays")
+			w.saidWith(3, owner, "publish", folder, "--as", "essays")
 		},
 		"can write to their disk": func(w *world, _, friend *localmesh.Router) {
 			w.check(os.RemoveAll(filepath.Join(friend.Dir, "sealed")))
@@ -86,7 +91,8 @@ func TestACommandSaysAtOnceThatWhatItAddsIsOnlyOnThisDisk(t *testing.T) {
 			mishap(w, owner, friend)
 			for range 2 { // a repeat adds nothing, and is no safer
 				began := time.Now()
-				if said := w.said(owner, "set", "limit_mbit", "50"); !strings.Contains(said, onlyOnThisDisk) || !strings.Contains(said, reason) || time.Since(began) > 5*time.Second {
+				status := map[string]int{"no room": 3}[reason] // which no wait mends
+				if said := w.saidWith(status, owner, "set", "limit_mbit", "50"); !strings.Contains(said, onlyOnThisDisk) || !strings.Contains(said, reason) || time.Since(began) > 5*time.Second {
 					t.Errorf("after %v it says %q", time.Since(began), said)
 				}
 			}
@@ -209,6 +215,9 @@ func TestAnAdditionThatFriendsHaveNoRoomForIsNoSuccess(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
 		w.restartWithSites(t, 260, 250)
-		(&office{world: w}).says(w.mesh[0], 3, "stays only on this disk", "link", "add", "site-7", "dora")
+		if said := w.saidWith(3, w.mesh[0], "link", "add", "site-7", "dora"); !strings.Contains(said, onlyOnThisDisk) {
+			t.Errorf("it says %q", said)
+		}
+		w.run(w.mesh[0], "link", "remove", "site-7", "dora")
 	})
 }

@@ -42,6 +42,8 @@ type app struct {
 	unkept    string // what the command has changed, if friends' sealed copies do not bring that back
 	fleeting  bool   // this process runs the router, for as long as the browser is open
 	unordered error  // see checkOrder
+	// tookBack says that the command has waited for that, and adds that it may have added something as well.
+	tookBack, adds bool
 	// awaitsPhrase says that the member expects to be asked for one, and has not been.
 	awaitsPhrase bool
 }

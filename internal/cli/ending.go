@@ -91,8 +91,8 @@ func (a *app) awaitKept(ctx context.Context) {
 	if errors.Is(err, control.ErrNotRunning) {
 		err = errors.New("the router is not running")
 	}
-	if a.onlyHere = err != nil; errors.Is(err, control.ErrNoRoomAtFriends) && !a.takesBack {
-		a.roomless = unsavedError{fmt.Errorf("what you add is in effect, but stays only on this disk, since %w.\n"+
+	if a.onlyHere = err != nil; errors.Is(err, control.ErrNoRoomAtFriends) && (a.adds || !a.tookBack) {
+		a.roomless = unsavedError{fmt.Errorf("this is in effect, but some of what you have added stays only on this disk, since %w.\n"+
 			"Add a friend, or keep a backup with \"wick backup\". You need not repeat the command", err)}
 	} else if a.onlyHere {
 		a.sayf("What you add is only on this disk until a friend's router has stored it, and %v. You need not repeat the command.", err)
@@ -107,6 +107,7 @@ func (a *app) settleTakeBack(ctx context.Context, t takeBack) error {
 	if !a.takesBack && len(t.narrowed)+len(t.elsewhere) == 0 && len(state.Withdrawn) <= t.withdrawn {
 		return nil
 	}
+	a.tookBack = true
 	if err := a.awaitTold(ctx, state, t); errors.Is(err, errReplaced) {
 		return err
 	} else if err != nil {
