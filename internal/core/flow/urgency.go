@@ -10,8 +10,6 @@ import (
 const (
 	// A router counts as carrying bulk for this long after any has waited. Its trickles come more often.
 	bulkMemory = time.Second
-	// Downloads that are further past due than this rank alike.
-	mostOverdue = time.Hour
 )
 
 // Urgency ranks a link among those that share the router's uplink, by its shortest transfer. The lowest goes first, and
@@ -25,7 +23,7 @@ func (s *Switch) Urgency(friend route.Friend) int {
 	shortest, now := Size(bits.TrailingZeros16(l.filled)), s.Loop.Now()
 	rank := int(min(max(shortest, page), download) - page)
 	if shortest.fallsDue() && now >= s.bulkUntil {
-		rank += int(max(l.firstDue().first.due()-now+mostOverdue, 0).Milliseconds())
+		rank += int(max(l.firstDue(now).first.due()-now, 0).Milliseconds())
 	}
 	return rank
 }
