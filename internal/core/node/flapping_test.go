@@ -61,3 +61,34 @@ func TestPagesKeepAwayFromARouterThatFlaps(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOwnersOnlyPermittedFriendCarriesItsSiteThoughThatLinkFlaps(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for name, bar := range map[string]func(owner, trusted *nodemesh.Router){
+		"not allowed": func(owner, trusted *nodemesh.Router) { allowOnly(owner, trusted) },
+		"unconfirmed": func(owner, _ *nodemesh.Router) { owner.Node.SetUnconfirmed([]tunnel.PeerID{1, 2}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, others := withOutsiders(t, 12, 1, 1)
+			owner, trusted := others[0], m.Routers[0]
+			join(owner, trusted, m.Routers[1], m.Routers[7])
+			for _, r := range m.Routers {
+				r.Start()
+			}
+			bar(owner, trusted)
+			m.Run(15 * time.Second)
+			block := owner.Claim(2)
+			for outage := range 12 {
+				for _, cut := range []bool{true, false} {
+					m.Cut[[2]int{owner.Number, trusted.Number}], m.Cut[[2]int{trusted.Number, owner.Number}] = cut, cut
+					m.Run(3 * time.Second)
+				}
+				if m.Run(7 * time.Second); outage >= 5 {
+					m.Routers[4].Fetch(block, 5).From(owner, promised)
+				}
+			}
+		})
+	}
+}
