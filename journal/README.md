@@ -65,8 +65,8 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | Entry | Its code |
 | --- | --- |
 | [Flows are reliable byte pipes](flows-as-byte-pipes.md) | In use |
-| [Sending the shortest transfer first, by announced size](shortest-first.md) | Partly gone: downloads now go by [when they are due](due-downloads.md) |
-| [The order of downloads, and a way round crowded friends](due-downloads.md) | In use, but not the way round |
+| [Sending the shortest transfer first, by announced size](shortest-first.md) | In use |
+| [The order of downloads, and a way round crowded friends](due-downloads.md) | **Gone.** Short downloads waited for long ones |
 | [Connections without TCP](direct-streams.md) | In use |
 | [Early data without replay, and without trusting clocks](early-data.md) | In use, with [witnesses](one-round-trip.md) besides |
 | [Requests wait for the handshake](requests-wait.md) | **Gone.** [Day keys](one-round-trip.md) replaced it |

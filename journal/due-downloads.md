@@ -1,5 +1,7 @@
 # The order of downloads, and a way round crowded friends
 
+This order [has been removed](#why-it-was-removed), and the shortest transfer goes first again.
+
 **Problem.** Among 9,000 real routers on shared uplinks, 0.7.0 failed 23% of the downloads of 5 MiB, and 88% of the bytes arrived in time. A model put the limit for today's legs at 93%.
 A download crosses about twenty routers. With the shortest always first, a long one moves only while none of the twenty has a shorter one, so it starves on lines that all have room.
 
@@ -47,6 +49,18 @@ A transfer of over 20 MiB has no known end, and so is never due. Ranking it last
 
 **We overlooked copies.** The lab's downloads each have a flow of their own, but a second router's copy is one flow of many pieces, and so [was always due](bugs/copy-is-always-due.md). A test of whole routers showed it.
 A flow whose announced size has grown now keeps its link in the order of sizes. It does so [until it rests](bugs/used-connection-stays-a-run.md), so a connection that is used again at once for a larger file does too. We have not measured how often that switches the new order off.
+
+## Why it was removed
+
+An independent test on real routers found that it [broke the promise that short transfers go first](bugs/short-download-waits-for-long-ones.md). Behind 2 Mbit/s, beside four downloads of 9 MB, a file of 1 MB took 28 to 36 s, against 5 s with 0.7.0.
+We had known that it waits, and had not measured for how long. A line that is slower than the one by which downloads fall due makes every long one overdue, whether or not anything has passed it.
+Our workloads have no download over 5 MiB, and score only whether one ends within a minute, so they could not show this.
+
+| Option | What we know | |
+| --- | --- | --- |
+| Keep it | 3 points more bytes in time. It had needed three rules for switching itself off, and had caused three bugs | |
+| Among overdue downloads, the shortest goes first | A file of 1 MB would wait 2.6 s more at most, so the promise would still be broken. Two simulations of 9,000 routers hit their time limit before they had a result | Built in "flow: send the shortest first among overdue downloads", and removed in the next commit |
+| Remove it | The promise holds as in 0.7.0, and 90 lines go. [Long downloads starve again](bugs/downloads-fail-on-home-uplinks.md), as in the first figure of each cell above | Chosen |
 
 ## Did 0.7.0 fail more downloads than 0.6.0?
 

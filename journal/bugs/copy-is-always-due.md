@@ -14,4 +14,6 @@ While a second router copied a large file over a slow line, a reader's download 
 
 **What failed.** Leaving longer transfers the turns that a long one yields changed nothing (13 failures in 20), and nor did letting links take turns beside them (6 in 12): the reader's pieces were the shorter ones. Announcing a copy's later pieces as bulk left 7 in 24, all early in the copy.
 
-**Test.** `flow.TestARunOfTransfersDoesNotGoBeforeAShorterDownload`, and the test above.
+**Since then.** The order by due times [has been removed](../due-downloads.md#why-it-was-removed), and this fix and its own test with it.
+
+**Test.** `e2e.TestADownloadStartsWhileAFollowerCopies` and `flow.TestAShortDownloadPassesLongOnesOfAnyAge`.

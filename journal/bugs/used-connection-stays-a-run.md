@@ -14,4 +14,6 @@ A long download starved beside shorter ones if its connection had once gone on f
 
 **Tried and failed.** Nothing else was tried.
 
-**Test.** `flow.TestARunEndsWithARest`. Without the fix, four fifths of its 5 MiB are missing after 25 s.
+**Since then.** The order by due times [has been removed](../due-downloads.md#why-it-was-removed), and this fix and its own test with it.
+
+**Test.** `e2e.TestADownloadStartsWhileAFollowerCopies` and `flow.TestAShortDownloadPassesLongOnesOfAnyAge`.
