@@ -63,7 +63,7 @@ func (g *Guest) open() time.Duration {
 	doorClaim, known := d.Claim(g.door)
 	switch {
 	case !wanted || !routed || !known:
-		return sched.Never // Dialer.Changed tells of a route
+		return sched.Never // Dialer.Changed and Dialer.Reviewed tell of a route
 	case g.now() < g.retryAt:
 		return g.retryAt
 	}

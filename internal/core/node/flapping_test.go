@@ -69,26 +69,36 @@ func TestAnOwnersOnlyPermittedFriendCarriesItsSiteThoughThatLinkFlaps(t *testing
 		"not allowed": func(owner, trusted *nodemesh.Router) { allowOnly(owner, trusted) },
 		"unconfirmed": func(owner, _ *nodemesh.Router) { owner.Node.SetUnconfirmed([]tunnel.PeerID{1, 2}) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			m, others := withOutsiders(t, 12, 1, 1)
-			owner, trusted := others[0], m.Routers[0]
-			join(owner, trusted, m.Routers[1], m.Routers[7])
-			for _, r := range m.Routers {
-				r.Start()
-			}
-			bar(owner, trusted)
-			m.Run(15 * time.Second)
-			block := owner.Claim(2)
-			for outage := range 12 {
-				for _, cut := range []bool{true, false} {
-					m.Cut[[2]int{owner.Number, trusted.Number}], m.Cut[[2]int{trusted.Number, owner.Number}] = cut, cut
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				m := nodemesh.New(t, 7, seed)
+				for _, r := range m.Routers {
+					r.Friends = nil
+				}
+				for i := range 6 {
+					join(m.Routers[i], m.Routers[(i+1)%6], m.Routers[(i+2)%6])
+				}
+				owner, trusted := m.Routers[6], m.Routers[0]
+				join(owner, trusted, m.Routers[2], m.Routers[4])
+				for _, r := range m.Routers {
+					r.Start()
+				}
+				bar(owner, trusted)
+				m.Run(15 * time.Second)
+				block := owner.Claim(2)
+				for outage := range 10 {
+					m.Run(10 * time.Second)
+					cut := func(is bool) {
+						m.Cut[[2]int{owner.Number, trusted.Number}], m.Cut[[2]int{trusted.Number, owner.Number}] = is, is
+					}
+					cut(true)
 					m.Run(3 * time.Second)
+					if cut(false); outage >= 5 {
+						m.Routers[3].Fetch(block, 5).From(owner, promised)
+					}
 				}
-				if m.Run(7 * time.Second); outage >= 5 {
-					m.Routers[4].Fetch(block, 5).From(owner, promised)
-				}
-			}
-		})
+			})
+		}
 	}
 }

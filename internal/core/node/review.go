@@ -22,6 +22,8 @@ func (n *Node) routeChanged(a claim.Address) {
 	n.reviewSoon()
 }
 
+func (n *Node) routeReviewed(a claim.Address) { n.dialer.Reviewed(a) }
+
 func (n *Node) recordChanged(block claim.Address) {
 	n.owner.RecordChanged(block)
 	n.sessions.Retry(block)
