@@ -28,28 +28,26 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md) | open | availability | 3 |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | open | availability | 3 |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | open | checks | 3 |
-| [winner-of-two-rekeys-stays-dark](bugs/winner-of-two-rekeys-stays-dark.md) | not shown | availability | 1 |
-| [audit-excuses](bugs/audit-excuses.md) | not shown | checks | 2 |
 | [every-event-test-is-unsteady](bugs/every-event-test-is-unsteady.md) | not shown | checks | 2 |
-| [more-unsteady-tests](bugs/more-unsteady-tests.md) | not shown | checks | 2 |
 | [seeded-tests-tip](bugs/seeded-tests-tip.md) | not shown | checks | 2 |
-| [weaker-tests](bugs/weaker-tests.md) | not shown | checks | 2 |
 | [whole-failed-once](bugs/whole-failed-once.md) | not shown | checks | 2 |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | not shown | checks | 3 |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | not shown | checks | 3 |
-| [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | not shown | checks | 3 |
 | [refused-audits-untraced](bugs/refused-audits-untraced.md) | not shown | checks | 3 |
 | [audit-wants-a-reset-after-the-return](bugs/audit-wants-a-reset-after-the-return.md) | fixed | checks | 1 |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | fixed | checks | 2 |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | fixed | checks | 2 |
+| [audit-excuses](bugs/audit-excuses.md) | fixed | checks | 2 |
 | [audit-forgets-to-resume-after-a-stop](bugs/audit-forgets-to-resume-after-a-stop.md) | fixed | checks | 2 |
 | [audit-owes-a-reading-to-a-stopped-follower](bugs/audit-owes-a-reading-to-a-stopped-follower.md) | fixed | checks | 2 |
 | [audit-takes-a-later-deletion-for-a-copy](bugs/audit-takes-a-later-deletion-for-a-copy.md) | fixed | checks | 2 |
 | [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | fixed | checks | 2 |
 | [dropper-test-allows-failures](bugs/dropper-test-allows-failures.md) | fixed | checks | 2 |
 | [joins-in-two-tests-crash-them-all](bugs/joins-in-two-tests-crash-them-all.md) | fixed | checks | 2 |
+| [more-unsteady-tests](bugs/more-unsteady-tests.md) | fixed | checks | 2 |
 | [promises-were-narrowed](bugs/promises-were-narrowed.md) | fixed | checks | 2 |
 | [short-plan-is-unsteady](bugs/short-plan-is-unsteady.md) | fixed | checks | 2 |
+| [weaker-tests](bugs/weaker-tests.md) | fixed | checks | 2 |
 | [audit-counts-a-stopping-friend-as-gone](bugs/audit-counts-a-stopping-friend-as-gone.md) | fixed | checks | 3 |
 | [audit-forgets-a-first-holders-catch-up](bugs/audit-forgets-a-first-holders-catch-up.md) | fixed | checks | 3 |
 | [audit-joins-two-releases-for-an-instant](bugs/audit-joins-two-releases-for-an-instant.md) | fixed | checks | 3 |
@@ -66,10 +64,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | open | availability | 3 |
+| [bins-stay-readable](bugs/bins-stay-readable.md) | open | exposure | 3 |
+| [regained-erasure-after-many-changes](bugs/regained-erasure-after-many-changes.md) | open | exposure | 3 |
 | [full-follower-waits-for-consent](bugs/full-follower-waits-for-consent.md) | open | availability | 3 |
-| [regained-erasure-spares-some-versions](bugs/regained-erasure-spares-some-versions.md) | not shown | exposure | 2 |
-| [bins-stay-readable](bugs/bins-stay-readable.md) | not shown | exposure | 3 |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | fixed | lost data | 1 |
 | [erasure-hands-a-text-to-a-doomed-name](bugs/erasure-hands-a-text-to-a-doomed-name.md) | fixed | lost data | 1 |
 | [erasure-takes-a-later-accident](bugs/erasure-takes-a-later-accident.md) | fixed | lost data | 1 |
@@ -96,6 +93,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [rekey-all-leaves-an-erasure](bugs/rekey-all-leaves-an-erasure.md) | fixed | lost data | 2 |
 | [retired-routers-erasure-cannot-be-stopped](bugs/retired-routers-erasure-cannot-be-stopped.md) | fixed | lost data | 2 |
 | [sealed-renamed-file-shares-its-bytes](bugs/sealed-renamed-file-shares-its-bytes.md) | fixed | lost data | 2 |
+| [sealed-version-is-filled-with-nothing](bugs/sealed-version-is-filled-with-nothing.md) | fixed | lost data | 2 |
 | [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | fixed | lost data | 3 |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | fixed | lost data | 3 |
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | fixed | lost data | 3 |
@@ -113,12 +111,14 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [erasure-misses-an-heirs-other-bin](bugs/erasure-misses-an-heirs-other-bin.md) | fixed | exposure | 2 |
 | [erasure-reaches-one-port-of-a-folder](bugs/erasure-reaches-one-port-of-a-folder.md) | fixed | exposure | 2 |
 | [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | fixed | exposure | 2 |
+| [forgetting-a-site-drops-its-erasure](bugs/forgetting-a-site-drops-its-erasure.md) | fixed | exposure | 2 |
 | [former-bin-outlasts-erasures](bugs/former-bin-outlasts-erasures.md) | fixed | exposure | 2 |
 | [full-disk-erasure-leaves-the-text](bugs/full-disk-erasure-leaves-the-text.md) | fixed | exposure | 2 |
 | [killed-follower-disowns-withdrawn-files](bugs/killed-follower-disowns-withdrawn-files.md) | fixed | exposure | 2 |
 | [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | fixed | exposure | 2 |
 | [old-first-router-drops-an-undelivered-erasure](bugs/old-first-router-drops-an-undelivered-erasure.md) | fixed | exposure | 2 |
 | [one-members-cancel-stops-all-erasures](bugs/one-members-cancel-stops-all-erasures.md) | fixed | exposure | 2 |
+| [regained-erasure-spares-some-versions](bugs/regained-erasure-spares-some-versions.md) | fixed | exposure | 2 |
 | [rekey-drops-an-undelivered-erasure](bugs/rekey-drops-an-undelivered-erasure.md) | fixed | exposure | 2 |
 | [repeated-erasure-misses-a-moved-folder](bugs/repeated-erasure-misses-a-moved-folder.md) | fixed | exposure | 2 |
 | [republishing-spares-an-erased-text](bugs/republishing-spares-an-erased-text.md) | fixed | exposure | 2 |
@@ -186,6 +186,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [clock-off-by-seconds-wipes-the-evidence](bugs/clock-off-by-seconds-wipes-the-evidence.md) | fixed | availability | 2 |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | fixed | availability | 2 |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | fixed | availability | 2 |
+| [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | fixed | availability | 3 |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | fixed | availability | 3 |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | fixed | availability | 3 |
 | [history-begins-late](bugs/history-begins-late.md) | fixed | availability | 3 |
@@ -202,11 +203,10 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [inbox-form-checks-nothing](bugs/inbox-form-checks-nothing.md) | open | exposure | 2 |
+| [second-router-can-drop-deliveries](bugs/second-router-can-drop-deliveries.md) | open | lost data | 2 |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | open | exposure | 3 |
-| [hung-disk-stops-an-inbox-on-another](bugs/hung-disk-stops-an-inbox-on-another.md) | open | availability | 3 |
+| [inbox-form-in-another-browser](bugs/inbox-form-in-another-browser.md) | open | exposure | 3 |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | open | availability | 3 |
-| [second-router-can-drop-deliveries](bugs/second-router-can-drop-deliveries.md) | not shown | lost data | 3 |
 | [large-inbox-is-slow](bugs/large-inbox-is-slow.md) | not shown | availability | 3 |
 | [cancel-misreads-a-local-path](bugs/cancel-misreads-a-local-path.md) | fixed | lost data | 1 |
 | [cancel-misses-an-order-from-before-a-move](bugs/cancel-misses-an-order-from-before-a-move.md) | fixed | lost data | 1 |
@@ -219,6 +219,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unlisting-strands-deliveries](bugs/unlisting-strands-deliveries.md) | fixed | lost data | 1 |
 | [cancel-misses-an-order-that-is-yet-to-be-taken](bugs/cancel-misses-an-order-that-is-yet-to-be-taken.md) | fixed | lost data | 2 |
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | fixed | lost data | 2 |
+| [giving-up-hides-waiting-deliveries](bugs/giving-up-hides-waiting-deliveries.md) | fixed | lost data | 2 |
 | [packaged-inbox-delivers-into-the-trash](bugs/packaged-inbox-delivers-into-the-trash.md) | fixed | lost data | 2 |
 | [cancelled-file-goes-on-being-sent](bugs/cancelled-file-goes-on-being-sent.md) | fixed | exposure | 1 |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | fixed | exposure | 1 |
@@ -251,6 +252,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | fixed | availability | 2 |
 | [collection-is-slow](bugs/collection-is-slow.md) | fixed | availability | 3 |
 | [full-disk-refuses-without-a-word](bugs/full-disk-refuses-without-a-word.md) | fixed | availability | 3 |
+| [hung-disk-stops-an-inbox-on-another](bugs/hung-disk-stops-an-inbox-on-another.md) | fixed | availability | 3 |
 | [page-is-held-back-for-its-own-gap](bugs/page-is-held-back-for-its-own-gap.md) | fixed | availability | 3 |
 | [retired-router-keeps-deliveries](bugs/retired-router-keeps-deliveries.md) | fixed | availability | 3 |
 
@@ -259,16 +261,16 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | open | exposure | 2 |
-| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | open | wrong answer | 1 |
+| [lying-arbiter-frees-a-follower](bugs/lying-arbiter-frees-a-follower.md) | open | wrong answer | 2 |
 | [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | open | wrong answer | 2 |
-| [paused-follower-trusts-its-voucher](bugs/paused-follower-trusts-its-voucher.md) | open | wrong answer | 2 |
+| [lone-follower-needs-confirm](bugs/lone-follower-needs-confirm.md) | open | availability | 2 |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | open | availability | 2 |
+| [edit-after-a-full-disk-is-refused](bugs/edit-after-a-full-disk-is-refused.md) | open | availability | 3 |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | open | availability | 3 |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | open | availability | 3 |
-| [returning-first-holder-misses-its-readers](bugs/returning-first-holder-misses-its-readers.md) | open | availability | 3 |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | open | availability | 3 |
+| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | limit | wrong answer | 1 |
 | [stale-follower-closed-unexplained](bugs/stale-follower-closed-unexplained.md) | not shown | wrong answer | 3 |
-| [lone-follower-needs-confirm](bugs/lone-follower-needs-confirm.md) | not shown | availability | 2 |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
 | [followed-archive-never-rests](bugs/followed-archive-never-rests.md) | not shown | availability | 3 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
@@ -352,12 +354,14 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-counts-old-arbiters](bugs/old-disk-counts-old-arbiters.md) | fixed | wrong answer | 2 |
 | [old-disk-frees-an-outrun-follower](bugs/old-disk-frees-an-outrun-follower.md) | fixed | wrong answer | 2 |
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | fixed | wrong answer | 2 |
+| [old-disk-remainders](bugs/old-disk-remainders.md) | fixed | wrong answer | 2 |
 | [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | fixed | wrong answer | 2 |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | fixed | wrong answer | 2 |
 | [one-of-two-followers-goes-back](bugs/one-of-two-followers-goes-back.md) | fixed | wrong answer | 2 |
 | [one-way-stall-yields-two-versions](bugs/one-way-stall-yields-two-versions.md) | fixed | wrong answer | 2 |
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | fixed | wrong answer | 2 |
 | [paused-follower-takes-an-old-word](bugs/paused-follower-takes-an-old-word.md) | fixed | wrong answer | 2 |
+| [paused-follower-trusts-its-voucher](bugs/paused-follower-trusts-its-voucher.md) | fixed | wrong answer | 2 |
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | fixed | wrong answer | 2 |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | fixed | wrong answer | 2 |
 | [relayed-file-is-denied-again](bugs/relayed-file-is-denied-again.md) | fixed | wrong answer | 2 |
@@ -373,6 +377,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unnoticed-snapshot-counts-old-arbiters](bugs/unnoticed-snapshot-counts-old-arbiters.md) | fixed | wrong answer | 2 |
 | [unpublished-version-is-shown-as-earlier](bugs/unpublished-version-is-shown-as-earlier.md) | fixed | wrong answer | 2 |
 | [unsaved-signpost-publishes-an-edit](bugs/unsaved-signpost-publishes-an-edit.md) | fixed | wrong answer | 2 |
+| [upgraded-first-forgets-its-old-follower](bugs/upgraded-first-forgets-its-old-follower.md) | fixed | wrong answer | 2 |
 | [vouched-follower-lags-unknown-to-the-first](bugs/vouched-follower-lags-unknown-to-the-first.md) | fixed | wrong answer | 2 |
 | [waiting-reader-gets-a-lost-edit](bugs/waiting-reader-gets-a-lost-edit.md) | fixed | wrong answer | 2 |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | fixed | wrong answer | 3 |
@@ -430,6 +435,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | fixed | availability | 3 |
 | [returned-follower-refuses-what-another-relays](bugs/returned-follower-refuses-what-another-relays.md) | fixed | availability | 3 |
 | [returned-follower-refuses-what-another-shows](bugs/returned-follower-refuses-what-another-shows.md) | fixed | availability | 3 |
+| [returning-first-holder-misses-its-readers](bugs/returning-first-holder-misses-its-readers.md) | fixed | availability | 3 |
 | [second-edit-refuses-a-relayed-page](bugs/second-edit-refuses-a-relayed-page.md) | fixed | availability | 3 |
 | [slow-copy-starves-a-download](bugs/slow-copy-starves-a-download.md) | fixed | availability | 3 |
 | [started-follower-does-not-wait](bugs/started-follower-does-not-wait.md) | fixed | availability | 3 |
@@ -447,18 +453,16 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [phrase-misses-a-random-link](bugs/phrase-misses-a-random-link.md) | open | availability | 3 |
+| [keys-stay-on-the-router](bugs/keys-stay-on-the-router.md) | open | exposure | 2 |
+| [snapshot-shares-the-reserve](bugs/snapshot-shares-the-reserve.md) | open | exposure | 2 |
+| [renewed-copy-takes-the-second-router](bugs/renewed-copy-takes-the-second-router.md) | open | wrong answer | 2 |
+| [memory-snapshot-with-its-clock](bugs/memory-snapshot-with-its-clock.md) | open | wrong answer | 3 |
 | [rival-rekeys-both-lose](bugs/rival-rekeys-both-lose.md) | open | availability | 3 |
 | [slow-witnesses-fail-a-rekey](bugs/slow-witnesses-fail-a-rekey.md) | open | availability | 3 |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | limit | exposure | 2 |
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | limit | wrong answer | 3 |
-| [full-btrfs-may-block-revoking](bugs/full-btrfs-may-block-revoking.md) | not shown | exposure | 2 |
-| [keys-stay-on-the-router](bugs/keys-stay-on-the-router.md) | not shown | exposure | 2 |
-| [phrase-stays-in-the-terminal](bugs/phrase-stays-in-the-terminal.md) | not shown | exposure | 2 |
 | [earlier-sealed-versions-need-the-key](bugs/earlier-sealed-versions-need-the-key.md) | not shown | exposure | 3 |
 | [seizure-promise-narrowed](bugs/seizure-promise-narrowed.md) | not shown | exposure | 3 |
-| [memory-snapshot-passes-unnoticed](bugs/memory-snapshot-passes-unnoticed.md) | not shown | wrong answer | 2 |
-| [old-disk-remainders](bugs/old-disk-remainders.md) | not shown | wrong answer | 2 |
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | not shown | availability | 2 |
 | [old-disk-shuts-its-door](bugs/old-disk-shuts-its-door.md) | not shown | availability | 3 |
 | [restores-mostly-fail](bugs/restores-mostly-fail.md) | not shown | availability | 3 |
@@ -486,6 +490,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-loses-secret-links](bugs/old-disk-loses-secret-links.md) | fixed | lost data | 2 |
 | [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | fixed | lost data | 2 |
 | [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | fixed | lost data | 2 |
+| [one-friend-holds-190-sites](bugs/one-friend-holds-190-sites.md) | fixed | lost data | 2 |
 | [phrase-brings-back-no-secret-link](bugs/phrase-brings-back-no-secret-link.md) | fixed | lost data | 2 |
 | [renewed-old-disk-cannot-unlock-links](bugs/renewed-old-disk-cannot-unlock-links.md) | fixed | lost data | 2 |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | fixed | lost data | 2 |
@@ -504,6 +509,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-reopens-the-proxy](bugs/old-disk-reopens-the-proxy.md) | fixed | exposure | 1 |
 | [paper-revives-revoked-link-of-upgraded-block](bugs/paper-revives-revoked-link-of-upgraded-block.md) | fixed | exposure | 1 |
 | [renew-hides-unpublishing-from-follower](bugs/renew-hides-unpublishing-from-follower.md) | fixed | exposure | 1 |
+| [restore-into-a-subfolder-publishes-the-past](bugs/restore-into-a-subfolder-publishes-the-past.md) | fixed | exposure | 1 |
 | [resume-publishes-machines-ssh](bugs/resume-publishes-machines-ssh.md) | fixed | exposure | 1 |
 | [revoked-link-works-again](bugs/revoked-link-works-again.md) | fixed | exposure | 1 |
 | [second-undated-unlisting-takes-a-site-back](bugs/second-undated-unlisting-takes-a-site-back.md) | fixed | exposure | 1 |
@@ -513,6 +519,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unlisting-before-catch-up-takes-a-site-back](bugs/unlisting-before-catch-up-takes-a-site-back.md) | fixed | exposure | 1 |
 | [disk-from-before-renew-misses-withdrawals](bugs/disk-from-before-renew-misses-withdrawals.md) | fixed | exposure | 2 |
 | [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | fixed | exposure | 2 |
+| [full-btrfs-may-block-revoking](bugs/full-btrfs-may-block-revoking.md) | fixed | exposure | 2 |
 | [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | fixed | exposure | 2 |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | fixed | exposure | 2 |
 | [old-disk-forgets-choices-of-a-given-up-site](bugs/old-disk-forgets-choices-of-a-given-up-site.md) | fixed | exposure | 2 |
@@ -559,6 +566,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [backup-has-an-unposted-claim](bugs/backup-has-an-unposted-claim.md) | fixed | wrong answer | 2 |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | fixed | wrong answer | 2 |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | fixed | wrong answer | 2 |
+| [memory-snapshot-passes-unnoticed](bugs/memory-snapshot-passes-unnoticed.md) | fixed | wrong answer | 2 |
 | [old-disk-prints-a-phrase-that-owns-nothing](bugs/old-disk-prints-a-phrase-that-owns-nothing.md) | fixed | wrong answer | 2 |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | fixed | wrong answer | 2 |
 | [publish-prints-a-revoked-main-link](bugs/publish-prints-a-revoked-main-link.md) | fixed | wrong answer | 2 |
@@ -567,13 +575,16 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [rekeys-at-once-run-ahead](bugs/rekeys-at-once-run-ahead.md) | fixed | wrong answer | 2 |
 | [restore-skips-a-nickname](bugs/restore-skips-a-nickname.md) | fixed | wrong answer | 2 |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | fixed | wrong answer | 2 |
+| [untold-revocation-leaves-the-page](bugs/untold-revocation-leaves-the-page.md) | fixed | wrong answer | 2 |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | fixed | wrong answer | 3 |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | fixed | wrong answer | 3 |
+| [old-disk-calls-a-forward-a-friend](bugs/old-disk-calls-a-forward-a-friend.md) | fixed | wrong answer | 3 |
 | [old-disk-sets-dates-back](bugs/old-disk-sets-dates-back.md) | fixed | wrong answer | 3 |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | fixed | wrong answer | 3 |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | fixed | wrong answer | 3 |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | fixed | crash or hang | 2 |
 | [rekey-all-panics-with-only-given-up-blocks](bugs/rekey-all-panics-with-only-given-up-blocks.md) | fixed | crash or hang | 2 |
+| [winner-of-two-rekeys-stays-dark](bugs/winner-of-two-rekeys-stays-dark.md) | fixed | availability | 1 |
 | [backup-recipe-shuts-the-public-link](bugs/backup-recipe-shuts-the-public-link.md) | fixed | availability | 2 |
 | [command-at-start-passes-for-an-old-disk](bugs/command-at-start-passes-for-an-old-disk.md) | fixed | availability | 2 |
 | [new-mode-and-reboot-shut-a-site](bugs/new-mode-and-reboot-shut-a-site.md) | fixed | availability | 2 |
@@ -586,6 +597,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unlisting-again-changes-tags](bugs/unlisting-again-changes-tags.md) | fixed | availability | 2 |
 | [upgraded-keys-of-two-phrases-make-no-site](bugs/upgraded-keys-of-two-phrases-make-no-site.md) | fixed | availability | 2 |
 | [dark-notices-hold-up-a-revocation](bugs/dark-notices-hold-up-a-revocation.md) | fixed | availability | 3 |
+| [phrase-misses-a-random-link](bugs/phrase-misses-a-random-link.md) | fixed | availability | 3 |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | fixed | availability | 3 |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | fixed | availability | 3 |
 | [upgrade-on-full-disk-does-not-start](bugs/upgrade-on-full-disk-does-not-start.md) | fixed | availability | 3 |
@@ -597,15 +609,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | open | exposure | 1 |
-| [former-address-is-only-warned-of](bugs/former-address-is-only-warned-of.md) | open | exposure | 2 |
-| [own-link-is-shown-in-a-pdf](bugs/own-link-is-shown-in-a-pdf.md) | open | exposure | 2 |
+| [name-that-looks-like-a-word](bugs/name-that-looks-like-a-word.md) | open | exposure | 2 |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | open | wrong answer | 2 |
+| [vanished-files-pass-for-deletions](bugs/vanished-files-pass-for-deletions.md) | open | wrong answer | 2 |
 | [fast-clock-doubts-an-undo](bugs/fast-clock-doubts-an-undo.md) | open | availability | 3 |
 | [lone-page-of-a-round-size-is-doubted](bugs/lone-page-of-a-round-size-is-doubted.md) | open | availability | 3 |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | limit | wrong answer | 2 |
-| [vanished-files-pass-for-deletions](bugs/vanished-files-pass-for-deletions.md) | not shown | wrong answer | 2 |
-| [damaged-file-stops-the-router](bugs/damaged-file-stops-the-router.md) | not shown | crash or hang | 3 |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | fixed | lost data | 1 |
 | [mending-at-once-wipes-follower](bugs/mending-at-once-wipes-follower.md) | fixed | lost data | 1 |
 | [mending-sets-lagging-follower-back](bugs/mending-sets-lagging-follower-back.md) | fixed | lost data | 1 |
@@ -630,23 +639,32 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [held-files-folder-gives-the-name](bugs/held-files-folder-gives-the-name.md) | fixed | exposure | 1 |
 | [jpeg-xl-keeps-its-place](bugs/jpeg-xl-keeps-its-place.md) | fixed | exposure | 1 |
 | [lost-disk-keeps-withdrawn-text-served](bugs/lost-disk-keeps-withdrawn-text-served.md) | fixed | exposure | 1 |
+| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | fixed | exposure | 1 |
 | [no-list-still-lists-folders](bugs/no-list-still-lists-folders.md) | fixed | exposure | 1 |
 | [packaged-service-serves-replaced-folder](bugs/packaged-service-serves-replaced-folder.md) | fixed | exposure | 1 |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | fixed | exposure | 1 |
+| [pdf-links-to-the-home-folder](bugs/pdf-links-to-the-home-folder.md) | fixed | exposure | 1 |
+| [pdf-title-has-the-members-name](bugs/pdf-title-has-the-members-name.md) | fixed | exposure | 1 |
 | [rebuild-lists-a-no-list-site](bugs/rebuild-lists-a-no-list-site.md) | fixed | exposure | 1 |
 | [settings-name-the-author](bugs/settings-name-the-author.md) | fixed | exposure | 1 |
 | [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | fixed | exposure | 1 |
+| [sphinx-source-is-served-with-its-author](bugs/sphinx-source-is-served-with-its-author.md) | fixed | exposure | 1 |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | fixed | exposure | 1 |
+| [vitepress-script-has-the-front-matter](bugs/vitepress-script-has-the-front-matter.md) | fixed | exposure | 1 |
 | [withdrawn-file-still-served](bugs/withdrawn-file-still-served.md) | fixed | exposure | 1 |
 | [word-file-is-served-with-a-name](bugs/word-file-is-served-with-a-name.md) | fixed | exposure | 1 |
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | fixed | exposure | 2 |
+| [brotli-copy-of-a-held-back-page-is-served](bugs/brotli-copy-of-a-held-back-page-is-served.md) | fixed | exposure | 2 |
 | [comment-authors-served](bugs/comment-authors-served.md) | fixed | exposure | 2 |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | fixed | exposure | 2 |
 | [folder-serves-what-windows-hides](bugs/folder-serves-what-windows-hides.md) | fixed | exposure | 2 |
+| [former-address-is-only-warned-of](bugs/former-address-is-only-warned-of.md) | fixed | exposure | 2 |
 | [generated-site-names-its-author](bugs/generated-site-names-its-author.md) | fixed | exposure | 2 |
 | [half-written-file-served](bugs/half-written-file-served.md) | fixed | exposure | 2 |
+| [listed-name-has-the-members-name](bugs/listed-name-has-the-members-name.md) | fixed | exposure | 2 |
 | [members-name-is-missed-in-common-spellings](bugs/members-name-is-missed-in-common-spellings.md) | fixed | exposure | 2 |
 | [own-link-in-a-name](bugs/own-link-in-a-name.md) | fixed | exposure | 2 |
+| [own-link-is-shown-in-a-pdf](bugs/own-link-is-shown-in-a-pdf.md) | fixed | exposure | 2 |
 | [pdf-attachment-is-not-read](bugs/pdf-attachment-is-not-read.md) | fixed | exposure | 2 |
 | [pen-name-covers-a-second-name](bugs/pen-name-covers-a-second-name.md) | fixed | exposure | 2 |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | fixed | exposure | 2 |
@@ -725,7 +743,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [saved-page-lacks-its-pictures](bugs/saved-page-lacks-its-pictures.md) | open | wrong answer | 2 |
+| [link-in-a-body](bugs/link-in-a-body.md) | open | exposure | 2 |
+| [saved-page-needs-the-extension](bugs/saved-page-needs-the-extension.md) | open | wrong answer | 3 |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | open | availability | 3 |
 | [new-address-stalls-chromium](bugs/new-address-stalls-chromium.md) | open | availability | 3 |
 | [sandboxed-page-loses-its-parts](bugs/sandboxed-page-loses-its-parts.md) | open | availability | 3 |
@@ -744,6 +763,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [certificate-reaches-an-alias](bugs/certificate-reaches-an-alias.md) | fixed | exposure | 2 |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | fixed | exposure | 2 |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | fixed | exposure | 2 |
+| [inbox-form-checks-nothing](bugs/inbox-form-checks-nothing.md) | fixed | exposure | 2 |
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | fixed | exposure | 2 |
 | [policy-report-carries-the-link](bugs/policy-report-carries-the-link.md) | fixed | exposure | 2 |
 | [release-button-lets-out-a-later-edit](bugs/release-button-lets-out-a-later-edit.md) | fixed | exposure | 2 |
@@ -757,7 +777,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [home-page-rewords-names](bugs/home-page-rewords-names.md) | fixed | wrong answer | 1 |
 | [away-page-replays-an-old-header](bugs/away-page-replays-an-old-header.md) | fixed | wrong answer | 2 |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | fixed | wrong answer | 2 |
+| [saved-page-lacks-its-pictures](bugs/saved-page-lacks-its-pictures.md) | fixed | wrong answer | 2 |
 | [serve-that-site-takes-a-full-folder](bugs/serve-that-site-takes-a-full-folder.md) | fixed | wrong answer | 2 |
+| [home-page-lesser-faults](bugs/home-page-lesser-faults.md) | fixed | wrong answer | 3 |
 | [home-page-says-an-absent-router-serves](bugs/home-page-says-an-absent-router-serves.md) | fixed | wrong answer | 3 |
 | [nickname-drops-the-path](bugs/nickname-drops-the-path.md) | fixed | wrong answer | 3 |
 | [away-page-sticks-at-a-heading](bugs/away-page-sticks-at-a-heading.md) | fixed | crash or hang | 2 |
@@ -765,6 +787,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [short-link-loses-its-forms](bugs/short-link-loses-its-forms.md) | fixed | availability | 2 |
 | [take-it-off-takes-off-another-site](bugs/take-it-off-takes-off-another-site.md) | fixed | availability | 2 |
 | [alias-needs-cookies](bugs/alias-needs-cookies.md) | fixed | availability | 3 |
+| [away-page-stops-trying](bugs/away-page-stops-trying.md) | fixed | availability | 3 |
 | [browsers-visit-is-kept-apart](bugs/browsers-visit-is-kept-apart.md) | fixed | availability | 3 |
 | [chromium-blocks-downloads](bugs/chromium-blocks-downloads.md) | fixed | availability | 3 |
 
@@ -782,8 +805,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [late-holder-finishes-no-answer](bugs/late-holder-finishes-no-answer.md) | open | availability | 3 |
 | [slow-holder-finishes-no-answer](bugs/slow-holder-finishes-no-answer.md) | open | availability | 3 |
 | [proxy-trusts-the-client](bugs/proxy-trusts-the-client.md) | not shown | exposure | 2 |
-| [program-stays-unreachable](bugs/program-stays-unreachable.md) | not shown | availability | 1 |
-| [downloads-fail-on-home-uplinks](bugs/downloads-fail-on-home-uplinks.md) | not shown | availability | 2 |
 | [download-fell-silent-under-faults](bugs/download-fell-silent-under-faults.md) | not shown | availability | 3 |
 | [stop-hangs-a-download](bugs/stop-hangs-a-download.md) | not shown | availability | 3 |
 | [added-close-cuts-accepted-upload](bugs/added-close-cuts-accepted-upload.md) | fixed | lost data | 1 |
@@ -880,6 +901,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | fixed | availability | 3 |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | fixed | availability | 3 |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | fixed | availability | 3 |
+| [final-dot-keeps-the-bare-name](bugs/final-dot-keeps-the-bare-name.md) | fixed | availability | 3 |
 | [form-leaves-its-visit](bugs/form-leaves-its-visit.md) | fixed | availability | 3 |
 | [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | fixed | availability | 3 |
 | [kept-connections-silent-for-54s](bugs/kept-connections-silent-for-54s.md) | fixed | availability | 3 |
@@ -898,7 +920,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [wrong-pass-reads-pages](bugs/wrong-pass-reads-pages.md) | open | exposure | 1 |
 | [cut-link-can-be-guessed](bugs/cut-link-can-be-guessed.md) | open | exposure | 2 |
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | open | exposure | 2 |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | open | exposure | 2 |
@@ -917,16 +938,21 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | open | exposure | 3 |
 | [trips-show-which-routers-keep-keys](bugs/trips-show-which-routers-keep-keys.md) | open | exposure | 3 |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | open | exposure | 3 |
+| [wrong-pass-reaches-a-program](bugs/wrong-pass-reaches-a-program.md) | open | exposure | 3 |
 | [get-arrives-twice](bugs/get-arrives-twice.md) | open | wrong answer | 3 |
+| [restarted-herald-closes-a-port](bugs/restarted-herald-closes-a-port.md) | open | wrong answer | 3 |
 | [unnoticed-pause-stretches-a-lease](bugs/unnoticed-pause-stretches-a-lease.md) | open | wrong answer | 3 |
 | [wrong-pass-hangs](bugs/wrong-pass-hangs.md) | open | crash or hang | 3 |
+| [big-owner-fails-pages](bugs/big-owner-fails-pages.md) | open | availability | 1 |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | open | availability | 2 |
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | open | availability | 2 |
+| [downloads-fail-on-home-uplinks](bugs/downloads-fail-on-home-uplinks.md) | open | availability | 2 |
 | [many-links-keep-a-slow-router-from-serving](bugs/many-links-keep-a-slow-router-from-serving.md) | open | availability | 2 |
 | [one-steady-router-cannot-serve-alone](bugs/one-steady-router-cannot-serve-alone.md) | open | availability | 2 |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | open | availability | 2 |
 | [waking-waits-20s](bugs/waking-waits-20s.md) | open | availability | 2 |
 | [asking-can-cost-over-a-gigabyte](bugs/asking-can-cost-over-a-gigabyte.md) | open | availability | 3 |
+| [clock-step-darkens-a-site](bugs/clock-step-darkens-a-site.md) | open | availability | 3 |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | open | availability | 3 |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | open | availability | 3 |
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | open | availability | 3 |
@@ -939,7 +965,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | limit | exposure | 3 |
 | [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | limit | wrong answer | 2 |
 | [router-vanished](bugs/router-vanished.md) | not shown | crash or hang | 2 |
-| [big-owner-fails-pages](bugs/big-owner-fails-pages.md) | not shown | availability | 1 |
 | [split-fails-hundreds-of-pages](bugs/split-fails-hundreds-of-pages.md) | not shown | availability | 1 |
 | [split-fails-pages](bugs/split-fails-pages.md) | not shown | availability | 2 |
 | [hot-split-2-is-slow](bugs/hot-split-2-is-slow.md) | not shown | availability | 3 |
@@ -948,6 +973,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | fixed | lost data | 2 |
 | [orders-locate-owner-and-reader](bugs/orders-locate-owner-and-reader.md) | fixed | exposure | 1 |
 | [tiny-mesh-trusts-an-unconfirmed-friend](bugs/tiny-mesh-trusts-an-unconfirmed-friend.md) | fixed | exposure | 1 |
+| [wrong-pass-reads-pages](bugs/wrong-pass-reads-pages.md) | fixed | exposure | 1 |
 | [caught-up-without-notices](bugs/caught-up-without-notices.md) | fixed | exposure | 2 |
 | [day-keys-lapse](bugs/day-keys-lapse.md) | fixed | exposure | 2 |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | fixed | exposure | 2 |
@@ -1012,6 +1038,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [honest-split-takes-50s](bugs/honest-split-takes-50s.md) | fixed | availability | 1 |
 | [keyless-owner-floods-its-own-leg](bugs/keyless-owner-floods-its-own-leg.md) | fixed | availability | 1 |
 | [lost-heralds-cost-13s](bugs/lost-heralds-cost-13s.md) | fixed | availability | 1 |
+| [program-stays-unreachable](bugs/program-stays-unreachable.md) | fixed | availability | 1 |
 | [restart-waits-for-every-link](bugs/restart-waits-for-every-link.md) | fixed | availability | 1 |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | fixed | availability | 1 |
 | [revocation-shuts-a-site-without-a-guard](bugs/revocation-shuts-a-site-without-a-guard.md) | fixed | availability | 1 |
@@ -1024,10 +1051,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [copy-is-always-due](bugs/copy-is-always-due.md) | fixed | availability | 2 |
 | [download-waits-behind-copy](bugs/download-waits-behind-copy.md) | fixed | availability | 2 |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | fixed | availability | 2 |
+| [first-hop-restart-is-late](bugs/first-hop-restart-is-late.md) | fixed | availability | 2 |
 | [first-visit-after-an-old-disk-is-slow](bugs/first-visit-after-an-old-disk-is-slow.md) | fixed | availability | 2 |
 | [flapping-router-keeps-its-traffic](bugs/flapping-router-keeps-its-traffic.md) | fixed | availability | 2 |
 | [followers-delay-resuming](bugs/followers-delay-resuming.md) | fixed | availability | 2 |
 | [full-relay-has-pages-sent-again](bugs/full-relay-has-pages-sent-again.md) | fixed | availability | 2 |
+| [hiccups-darken-a-first-hop-site](bugs/hiccups-darken-a-first-hop-site.md) | fixed | availability | 2 |
 | [interrupted-closing-shuts-second-router](bugs/interrupted-closing-shuts-second-router.md) | fixed | availability | 2 |
 | [key-lists-fill-a-big-owners-leg](bugs/key-lists-fill-a-big-owners-leg.md) | fixed | availability | 2 |
 | [late-after-long-outage](bugs/late-after-long-outage.md) | fixed | availability | 2 |
@@ -1087,13 +1116,17 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [returning-friends-darken-a-site](bugs/returning-friends-darken-a-site.md) | fixed | availability | 3 |
 | [revoked-reader-misses-its-reset](bugs/revoked-reader-misses-its-reset.md) | fixed | availability | 3 |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | fixed | availability | 3 |
+| [short-download-waits-for-long-ones](bugs/short-download-waits-for-long-ones.md) | fixed | availability | 3 |
 | [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | fixed | availability | 3 |
 | [site-aims-readers-at-a-shelf](bugs/site-aims-readers-at-a-shelf.md) | fixed | availability | 3 |
 | [sleeping-site-fills-its-guards](bugs/sleeping-site-fills-its-guards.md) | fixed | availability | 3 |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | fixed | availability | 3 |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | fixed | availability | 3 |
+| [used-connection-stays-a-run](bugs/used-connection-stays-a-run.md) | fixed | availability | 3 |
+| [woken-router-catches-up-twice](bugs/woken-router-catches-up-twice.md) | fixed | availability | 3 |
 | [tests-step-round-known-faults](bugs/tests-step-round-known-faults.md) | fixed | checks | 2 |
 | [hello-fuzzer-knows-no-slot-cover](bugs/hello-fuzzer-knows-no-slot-cover.md) | fixed | checks | 3 |
+| [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | fixed | checks | 3 |
 
 ## Tunnels and home networks
 
@@ -1105,8 +1138,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | open | crash or hang | 2 |
 | [big-owner-backlog](bugs/big-owner-backlog.md) | open | availability | 3 |
 | [set-back-clock-delays-a-moved-friend](bugs/set-back-clock-delays-a-moved-friend.md) | open | availability | 3 |
+| [slowest-lines-keep-a-queue](bugs/slowest-lines-keep-a-queue.md) | open | availability | 3 |
 | [stalls-leave-a-standing-queue](bugs/stalls-leave-a-standing-queue.md) | open | availability | 3 |
-| [one-friend-holds-190-sites](bugs/one-friend-holds-190-sites.md) | not shown | lost data | 2 |
 | [shaped-line-is-never-left](bugs/shaped-line-is-never-left.md) | not shown | availability | 2 |
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | not shown | availability | 3 |
 | [new-friend-keeps-the-only-copy](bugs/new-friend-keeps-the-only-copy.md) | fixed | lost data | 2 |
@@ -1138,9 +1171,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | open | wrong answer | 3 |
+| [damaged-file-stops-the-router](bugs/damaged-file-stops-the-router.md) | open | crash or hang | 3 |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | open | availability | 2 |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | limit | exposure | 2 |
-| [link-in-a-body](bugs/link-in-a-body.md) | not shown | exposure | 2 |
 | [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | not shown | crash or hang | 2 |
 | [connect-succeeds-when-site-hangs-up](bugs/connect-succeeds-when-site-hangs-up.md) | fixed | lost data | 1 |
 | [keys-remove-side-by-side-loses-keys](bugs/keys-remove-side-by-side-loses-keys.md) | fixed | lost data | 1 |
@@ -1182,7 +1215,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | fixed | exposure | 2 |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | fixed | exposure | 2 |
 | [mirror-enters-a-missing-published-folder](bugs/mirror-enters-a-missing-published-folder.md) | fixed | exposure | 2 |
+| [moved-no-list-site-is-listed](bugs/moved-no-list-site-is-listed.md) | fixed | exposure | 2 |
 | [package-upgrade-names-no-visitors](bugs/package-upgrade-names-no-visitors.md) | fixed | exposure | 2 |
+| [phrase-stays-in-the-terminal](bugs/phrase-stays-in-the-terminal.md) | fixed | exposure | 2 |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | fixed | exposure | 2 |
 | [receipt-times-a-scripts-next-command](bugs/receipt-times-a-scripts-next-command.md) | fixed | exposure | 2 |
 | [release-reaches-further-than-shown](bugs/release-reaches-further-than-shown.md) | fixed | exposure | 2 |
@@ -1198,6 +1233,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | fixed | exposure | 3 |
 | [first-own-site-stores-its-key](bugs/first-own-site-stores-its-key.md) | fixed | exposure | 3 |
 | [go-error-shows-a-pasted-link](bugs/go-error-shows-a-pasted-link.md) | fixed | exposure | 3 |
+| [half-closed-reader-runs-ahead-of-a-lease](bugs/half-closed-reader-runs-ahead-of-a-lease.md) | fixed | exposure | 3 |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | fixed | exposure | 3 |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | fixed | exposure | 3 |
 | [old-disk-keeps-slot-keys-again](bugs/old-disk-keeps-slot-keys-again.md) | fixed | exposure | 3 |
@@ -1284,15 +1320,13 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [undercutting-observers-name-more](bugs/undercutting-observers-name-more.md) | open | exposure | 3 |
+| [undo-beside-an-old-directory-is-unseen](bugs/undo-beside-an-old-directory-is-unseen.md) | open | wrong answer | 2 |
 | [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | open | availability | 3 |
 | [insist-local-is-the-only-way](bugs/insist-local-is-the-only-way.md) | not shown | exposure | 2 |
 | [tolls-may-name-more](bugs/tolls-may-name-more.md) | not shown | exposure | 3 |
-| [older-remainders](bugs/older-remainders.md) | not shown | wrong answer | 2 |
 | [ailments-together](bugs/ailments-together.md) | not shown | availability | 2 |
 | [collapse-when-starved](bugs/collapse-when-starved.md) | not shown | availability | 2 |
-| [first-hop-restart-is-late](bugs/first-hop-restart-is-late.md) | not shown | availability | 2 |
 | [mixed-load-fails](bugs/mixed-load-fails.md) | not shown | availability | 2 |
-| [final-dot-keeps-the-bare-name](bugs/final-dot-keeps-the-bare-name.md) | not shown | availability | 3 |
 | [large-directory-is-slow](bugs/large-directory-is-slow.md) | not shown | availability | 3 |
 | [update-storm-at-30000](bugs/update-storm-at-30000.md) | not shown | availability | 3 |
 | [withdrawn-notices-pile-up](bugs/withdrawn-notices-pile-up.md) | not shown | availability | 3 |
@@ -1303,6 +1337,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [environment-lifts-the-visitors-check](bugs/environment-lifts-the-visitors-check.md) | fixed | exposure | 3 |
 | [rejoining-misdates-deletions](bugs/rejoining-misdates-deletions.md) | fixed | wrong answer | 1 |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | fixed | wrong answer | 1 |
+| [corrected-document-becomes-a-second-page](bugs/corrected-document-becomes-a-second-page.md) | fixed | wrong answer | 2 |
 | [lone-site-is-told-to-fetch-from-nobody](bugs/lone-site-is-told-to-fetch-from-nobody.md) | fixed | wrong answer | 3 |
 | [release-fetch-passes-the-monthly-cap](bugs/release-fetch-passes-the-monthly-cap.md) | fixed | wrong answer | 3 |
 | [remedy-for-a-dark-site-hangs](bugs/remedy-for-a-dark-site-hangs.md) | fixed | crash or hang | 2 |
@@ -1312,6 +1347,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [dark-site-makes-others-exit-3](bugs/dark-site-makes-others-exit-3.md) | fixed | availability | 3 |
 | [logout-passes-for-a-restart](bugs/logout-passes-for-a-restart.md) | fixed | availability | 3 |
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | fixed | checks | 3 |
+| [older-remainders](bugs/older-remainders.md) | closed | wrong answer | 2 |
 | [early-refusals](bugs/early-refusals.md) | closed | wrong answer | 3 |
 
 <!-- End of the list. -->
