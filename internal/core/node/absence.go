@@ -14,6 +14,8 @@ const (
 	islandAfter = 5 * time.Second
 	// leastLeap is how far a friend's time must leap to show that our clocks have stood still, apart from a drift of one part in driftParts.
 	leastLeap, driftParts = 5 * time.Second, 1000
+	// toldWithin is how long a friend who has to catch up first may take to tell the time.
+	toldWithin = time.Minute
 	// leapsEvery bounds how often one friend's word makes the router catch up.
 	leapsEvery = 10 * time.Minute
 )
@@ -42,7 +44,15 @@ func (n *Node) MayHaveStood(length time.Duration) {
 	if length < leastLeap && n.directory.CaughtUp() {
 		n.directory.Rejoin()
 	} else {
-		n.directory.Resync()
+		n.makeUpForPause()
+	}
+}
+
+// makeUpForPause begins a catch-up. Each friend's next word will show the same pause.
+func (n *Node) makeUpForPause() {
+	n.directory.Resync()
+	for i := range n.friends {
+		n.friends[i].lead.excusedUntil = n.loop.Now() + toldWithin
 	}
 }
 
@@ -50,28 +60,30 @@ func (n *Node) MayHaveStood(length time.Duration) {
 type lead struct {
 	last    witness.Telling
 	leaptAt time.Duration // when it last made the router catch up
-	awaited bool          // its tunnel has come up, and has brought no word since
+	// Until then, a leap in its next word is that of a pause which is already known.
+	excusedUntil time.Duration
 }
 
 // checkLeap takes a friend's word on the time. A friend sends one first whenever its tunnel comes up, or else once its witnesses have answered.
 func (n *Node) checkLeap(l *lead, heard witness.Telling) {
 	now := n.loop.Now()
-	l.awaited = false
 	leap, age, known := heard.AheadOf(l.last)
-	if known && leap > leastLeap+age/driftParts && n.directory.CaughtUp() && (l.leaptAt == 0 || now-l.leaptAt >= leapsEvery) {
+	showsNewPause := known && leap > leastLeap+age/driftParts && now >= l.excusedUntil
+	if showsNewPause && n.directory.CaughtUp() && (l.leaptAt == 0 || now-l.leaptAt >= leapsEvery) {
 		l.leaptAt = now
-		n.directory.Resync()
+		n.makeUpForPause()
 		n.reviewAnswering()
 	}
+	l.excusedUntil = 0
 	if !known || leap > -leastLeap { // a friend that has been paused itself will leap back
 		l.last = heard
 	}
 }
 
-// forgetLeads follows a catch-up, which has made up for any pause that a friend would yet show: one who is down, or has yet to tell the time.
+// forgetLeads follows a catch-up, which has made up for any pause that a friend who is down would yet show.
 func (n *Node) forgetLeads() {
 	for i := range n.friends {
-		if f := &n.friends[i]; !f.up || f.lead.awaited {
+		if f := &n.friends[i]; !f.up {
 			f.lead.last = witness.Telling{}
 		}
 	}

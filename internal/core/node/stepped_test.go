@@ -70,7 +70,9 @@ func TestARouterThatWakesCatchesUpOnlyOnce(t *testing.T) {
 	join(laptop, others[0])
 	m.Start().Routers[1].Kill()
 	m.Run(time.Minute)
+	m.Split(1, true) // a sleeping machine keeps no datagrams, so it never sees its tunnels go down
 	laptop.Freeze(15 * time.Second)
+	m.Split(1, false)
 	stepClock(laptop, 15*time.Second)
 	m.Must("it catches up", promised, laptop.Node.CaughtUp)
 	if m.Until(time.Minute, func() bool { return !laptop.Node.CaughtUp() }) {
