@@ -13,7 +13,7 @@ Only that page's alias takes such requests, and only until the save ends. A requ
 
 **Cost.** The extension now has six lines of code, and may see the browser's downloads. [Where it does not run](saved-page-needs-the-extension.md), nothing has changed.
 
-**Built, and lost.** Commit LOSTHASH had each page preload a redirect to a secret address, which only its site's cache would hold, and sent each bare request by way of that. It saved pages whole.
+**Built, and lost.** Commit 7afbae0a had each page preload a redirect to a secret address, which only its site's cache would hold, and sent each bare request by way of that. It saved pages whole.
 But a public page's save got an alias's files too, in 1 of 1 runs: a save uses the cache of each part's own site, whichever page is saved. So such a save also stores what that cache has of an alias, with no request.
 
 **Tried and failed.** Such a request has no `Accept`, so the gate first admitted any GET without one. A page in Chromium 156 was made to ask for an alias in over twenty ways, and `<link rel=search>` had the very bytes of a save.

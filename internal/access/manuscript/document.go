@@ -92,6 +92,7 @@ func (d *document) addNote(b *block, p pen, mark string, read func() []block) {
 	for kind := range d.waiting { // of a note with no words
 		outer.tell(kind)
 	}
+	outer.hasCover = d.hasCover
 	d.omissions = outer
 	b.spans = append(b.spans, span{note: len(d.notes)})
 	if mark != strconv.Itoa(len(d.notes)) {

@@ -1,11 +1,15 @@
 package manuscript
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/access/markdown"
 )
 
 // These are the rules of each format that the drawn documents do not reach.
@@ -59,7 +63,9 @@ func TestEachFormatIsReadByItsOwnRules(t *testing.T) {
 		"numbered headings": {open(`<h>a</h><h outline-level="2">b</h><h is-list-header="true">c</h><h restart-numbering="true" start-value="5">d</h>`, openStyles...), "1 a 1.a b c 5 d", ""},
 		"a list that is continued by its ID": {open(`<list id="x" style-name="L">`+li("a")+li("b")+`</list><list style-name="L">`+li("c")+`</list><list continue-list="x" style-name="L">`+
 			"<list-header><p>d</p></list-header><list-item><p>e</p><list>"+li("f")+"</list><list>"+li("g")+"</list></list-item></list>", openStyles...), "1. a 2. b 1. c d 3. e 3-1 f 3-1 g", ""},
-		"styles of one name":   {open(`<p style-name="a">a <span style-name="a">`+secret+"</span></p>", openStyles...), "a " + bar, unreadable + faint},
+		"styles of one name": {open(`<p style-name="a">a <span style-name="a">`+secret+"</span></p>", openStyles...), "a " + bar, unreadable + faint},
+		"words that are typed over": {open(`<p>a <span style-name="x">`+secret+`</span></p>`, "styles.xml",
+			`<s><style name="x" family="text"><text-properties text-line-through-style="solid" text-line-through-text="X"/></style></s>`), "a " + bar, unreadable},
 		"a declared open font": {open(`<p><span style-name="f">a</span></p>`, openStyles...), "\ufffd", formulas},
 		"a span with no covered cell": {open(`<table><table-row><table-cell number-columns-spanned="2"><p>a</p></table-cell><table-cell number-columns-repeated="2"><p>b</p></table-cell>`+
 			`<table-cell style-name="c"><p><span style-name="a">`+secret+`</span></p></table-cell></table-row></table>`, openStyles...), "¦ a ¦ ¦ b ¦ b ¦ " + bar, unreadable + merging},
@@ -76,6 +82,42 @@ func TestAPageThatReadsOtherwiseThanItWasMeantIsRefused(t *testing.T) {
 	for text, meant := range map[string]string{"1. a\n\n3. b": "1. a 3. b", "a *b*": "a *b*", "a": "a b", "[^1]: a": "1 : a"} {
 		if err := readBack([]byte(text), meant); !errors.Is(err, ErrAltered) {
 			t.Errorf("%q passes for %q: %v", text, meant, err)
+		}
+	}
+}
+
+func TestAStruckSignKeepsItsLine(t *testing.T) {
+	for want, runs := range map[string]string{
+		"<del>-</del>5": wordRun(`<strike/>`, "-") + wordRun("", "5"), "a<del>€</del> $40": wordRun("", "a") + wordRun(`<strike/><b/>`, "€ ") + wordRun("", "$40"),
+		"yes <del>✓ 5%</del>": wordRun("", "yes") + wordRun(`<dstrike/>`, " ✓ 5%"),
+	} {
+		page, err := Convert("a.docx", sectionOf(word("<p>"+runs+"</p>")), nil)
+		var shown bytes.Buffer
+		if err = errors.Join(err, markdown.Render(&shown, page.Text)); err != nil || !strings.Contains(regexp.MustCompile(`<!--.*?-->`).ReplaceAllString(shown.String(), ""), want) {
+			t.Errorf("%q shows as %q, and not %q: %v", page.Text, shown.String(), want, err)
+		}
+	}
+}
+
+func TestNoPageIsMadeOfATextWithABoxDrawnOverIt(t *testing.T) {
+	box := func(anchor, wrap, fill string) []byte {
+		return word(`<p><r><t>a</t><drawing><anchor behindDoc="` + anchor + `"><posOffset>5</posOffset><` + wrap + `/><graphic><graphicData><wsp><spPr><prstGeom prst="rect"/><` + fill +
+			`/></spPr></wsp></graphicData></graphic></anchor></drawing></r></p>`)
+	}
+	for want, files := range map[error][][]byte{
+		ErrCovered: {
+			box("0", "wrapNone", "solidFill"), word(`<p><r><t>a</t><pict><rect style="position:absolute;z-index:2"/></pict></r></p>`),
+			open(`<p>a<rect anchor-type="paragraph"><p/></rect></p>`), open(`<p>a<custom-shape anchor-type="char"><enhanced-geometry type="rectangle"/></custom-shape></p>`),
+		},
+		nil: {
+			box("1", "wrapNone", "solidFill"), box("0", "wrapSquare", "solidFill"), box("0", "wrapNone", "noFill"), word(`<p><r><t>a</t><pict><rect hr="t"/></pict></r></p>`),
+			open(`<p>a<rect anchor-type="paragraph"><p>A note</p></rect></p>`), open(`<p>a<rect anchor-type="as-char"/></p>`),
+		},
+	} {
+		for i, file := range files {
+			if _, err := Convert("a.docx", sectionOf(file), nil); !errors.Is(err, want) {
+				t.Errorf("file %d gives %v, and not %v", i, err, want)
+			}
 		}
 	}
 }

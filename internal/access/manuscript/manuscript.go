@@ -33,6 +33,7 @@ var (
 	ErrLocked   = errors.New("it has a password, or is in Word's old format. Save a copy as .docx or .odt, with no password")
 	ErrTooLarge = errors.New("it is too large for one page. Save each chapter as a document of its own")
 	ErrEmpty    = errors.New("it has no text that a page could take")
+	ErrCovered  = errors.New("it has a box that is drawn over its text, and a page would show the words beneath. Delete those words and the box in a copy")
 	ErrAltered  = errors.New("the page would not show your words as they are")
 )
 
@@ -105,6 +106,8 @@ func read(file *io.SectionReader) (*document, error) {
 	}
 	if a.err == nil && d.room < 0 {
 		return nil, ErrTooLarge
+	} else if a.err == nil && d.hasCover {
+		return nil, ErrCovered
 	}
 	return d, a.err
 }

@@ -40,6 +40,8 @@ type omissions struct {
 	places  map[string][]string
 	waiting map[string]bool
 	last    string // the latest place
+	// hasCover says that a box has been drawn over the text.
+	hasCover bool
 }
 
 func newOmissions() omissions {
@@ -102,6 +104,7 @@ func (o *omissions) skip(e *element, kinds map[string]string) {
 // drop tells of an element that is left out whole. Word processors differ on whether the numbered items in it count.
 func (o *omissions) drop(e *element, kind string) {
 	o.tell(kind)
+	o.hasCover = o.hasCover || kind == pictures && isCover(e)
 	if kind != deleted && kind != comments && e.has("numPr", "list", "h") {
 		o.tell(counting)
 	}

@@ -167,6 +167,8 @@ func (s openStyles) with(p pen, properties *element) pen {
 			p.italic = value != "normal"
 		case "text-line-through-style":
 			p.struck = value != "none"
+		case "text-line-through-text":
+			p.overtyped = strings.TrimSpace(value) != ""
 		case "display":
 			p.hidden = value != "true"
 		case "text-position":

@@ -16,6 +16,7 @@ type pen struct {
 	struckTwice, raised, lowered bool
 	hidden                       bool
 	tiny, squeezed, transparent  bool
+	overtyped                    bool // its line, if it has one, is made of letters such as X
 	// odd is set by any property, or value, that is not known to be harmless.
 	odd bool
 	// The text is in ink. Behind it lie a highlight, its own shading, and the ground of its paragraph, cell or page.
@@ -82,7 +83,7 @@ func (p pen) colours() (ink, behind colour) {
 
 func (p pen) isUnreadable() bool {
 	ink, behind := p.colours()
-	return p.tiny || p.squeezed || p.transparent || ink.isNear(behind)
+	return p.tiny || p.squeezed || p.transparent || p.struck && p.overtyped || ink.isNear(behind)
 }
 
 func (p pen) isFaint() bool {
@@ -98,7 +99,7 @@ const bar = "████"
 
 // gap returns what the document shows in place of text that cannot be read.
 func (p pen) gap() string {
-	if _, behind := p.colours(); behind.isDark() {
+	if _, behind := p.colours(); behind.isDark() || p.struck && p.overtyped {
 		return bar
 	}
 	return " "

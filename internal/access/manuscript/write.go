@@ -229,7 +229,11 @@ func (w writer) inline(b block) string {
 		rest := strings.TrimLeftFunc(whole, edge)
 		before, core := whole[:len(whole)-len(rest)], strings.TrimRightFunc(rest, edge)
 		opening, closing := s.look.marks()
-		if core == "" || opening == "" {
+		if s.look.struck && strings.TrimSpace(whole) != core {
+			writeStruckSigns(&text, before, core, rest[len(core):], s.look)
+			marked = false
+			continue
+		} else if core == "" || opening == "" {
 			text.WriteString(escaper.Replace(whole))
 			marked = marked && whole == ""
 			continue
@@ -242,6 +246,18 @@ func (w writer) inline(b block) string {
 		}
 	}
 	return joinLines(afterNote.ReplaceAllString(addressBreaker.Replace(text.String()), `$1\$2`), b.heading == 0 && b.depth == 0)
+}
+
+// writeStruckSigns also strikes the signs before and after some words, which would otherwise read as if they stood.
+func writeStruckSigns(text *strings.Builder, before, words, after string, l look) {
+	opening, closing := look{bold: l.bold && words != "", italic: l.italic && words != ""}.marks()
+	whole := escaper.Replace(before) + opening + escaper.Replace(words) + closing + escaper.Replace(after)
+	shown := strings.TrimSpace(whole)
+	lead, trail, _ := strings.Cut(whole, shown)
+	if last, _ := utf8.DecodeLastRuneInString(text.String()); lead == "" && text.Len() > 0 && !unicode.IsSpace(last) {
+		lead = apart
+	}
+	text.WriteString(lead + "~~" + shown + "~~" + apart + trail)
 }
 
 // joinLines drops the blank lines at a paragraph's ends.
