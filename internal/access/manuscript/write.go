@@ -233,7 +233,8 @@ func (w writer) inline(b block) string {
 			writeStruckSigns(&text, before, core, rest[len(core):], s.look)
 			marked = false
 			continue
-		} else if core == "" || opening == "" {
+		}
+		if core == "" || opening == "" {
 			text.WriteString(escaper.Replace(whole))
 			marked = marked && whole == ""
 			continue

@@ -82,7 +82,7 @@ func (p *pen) run(program []byte) (forms []drawnForm) {
 			case "Tf":
 				p.font = p.fontOf(p.resource("Font", lastName))
 			case "q":
-				p.saved = append(p.saved, p.font)
+				p.saved = append(p.saved[:min(len(p.saved), mostObjects)], p.font)
 			case "Q":
 				if last := len(p.saved) - 1; last >= 0 {
 					p.font, p.saved = p.saved[last], p.saved[:last]

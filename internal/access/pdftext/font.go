@@ -111,6 +111,7 @@ func (d *document) learn(f *font, code []byte, letters string) bool {
 
 // readTable reads the table in which a font gives the letters of its codes: of one code, or of a range by its first or by a list.
 func (d *document) readTable(f *font, table []byte) {
+	const longestEntry = 256
 	var section string
 	var codes [][]byte // those of the entry in hand
 	var inList bool
@@ -129,6 +130,9 @@ func (d *document) readTable(f *font, table []byte) {
 			if inList = string(t.value) == "["; !inList {
 				codes = nil
 			}
+		case len(t.value) > longestEntry && strings.HasPrefix(section, "beginbf"):
+			d.fail(ErrTooLarge)
+			return
 		case t.kind != text, section != "beginbfchar" && section != "beginbfrange":
 		case len(codes) == 0, len(codes) == 1 && section == "beginbfrange":
 			codes = append(codes, t.value)

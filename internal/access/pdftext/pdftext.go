@@ -3,6 +3,8 @@
 package pdftext
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +25,9 @@ const (
 	mostWork = 4 * Largest
 	// largestStream bounds one unpacked stream of text, objects or characters.
 	largestStream = 16 << 20
-	// mostPackedObjects bounds the unpacked streams of objects, which stay in memory and take many times their size there.
-	mostPackedObjects = 16 << 20
-	mostObjects       = 500_000
+	// mostInObjects bounds the bytes of objects, both packed and plain, which stay in memory and take many times their size there.
+	mostInObjects = 16 << 20
+	mostObjects   = 500_000
 	// objectWork is what looking at an object counts for.
 	objectWork = 16
 	deepest    = 64
@@ -49,14 +51,32 @@ type Reader struct {
 // An editor that saves by appending leaves the earlier ones in the file. It gives all that it can, also if it returns an error.
 func (r Reader) Read(file io.ReaderAt, ends []int64) error {
 	d := &document{Reader: r, left: mostWork, drawn: map[int64]bool{}}
+	if size := slices.Max(ends); size > Largest || size > mostInObjects && outsideStreams(io.NewSectionReader(file, 0, size)) > mostInObjects {
+		return ErrTooLarge
+	}
 	for _, end := range slices.Backward(ends) {
-		if end > Largest {
-			return ErrTooLarge
-		} else if d.readVersion(io.NewSectionReader(file, 0, end)); d.err != nil {
+		if d.readVersion(io.NewSectionReader(file, 0, end)); d.err != nil {
 			break
 		}
 	}
 	return d.err
+}
+
+// outsideStreams counts the bytes that the parser will make objects of.
+func outsideStreams(file io.Reader) (count int) {
+	inStream := false
+	for lines := bufio.NewReader(file); ; {
+		line, err := lines.ReadSlice('\n')
+		if !inStream {
+			count += len(line)
+		}
+		if at := bytes.LastIndex(line, []byte("stream")); at >= 0 {
+			inStream = !bytes.HasSuffix(line[:at], []byte("end"))
+		}
+		if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+			return count
+		}
+	}
 }
 
 type document struct {
@@ -132,7 +152,7 @@ func (d *document) fitsPackedObjects(numbers []int) bool {
 	total := 0
 	for _, number := range numbers {
 		if packed, ok := d.table.Table[number].Object.(types.ObjectStreamDict); ok {
-			if total += len(d.unpack(packed.StreamDict)); total > mostPackedObjects {
+			if total += len(d.unpack(packed.StreamDict)); total > mostInObjects {
 				d.fail(ErrTooLarge)
 			}
 		}

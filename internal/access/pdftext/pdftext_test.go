@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -105,9 +106,11 @@ func TestWhatCannotBeReadIsAnError(t *testing.T) {
 		"a bare TrueType font":   {pdfOf("/Subtype/TrueType/FontDescriptor<</FontFile2 5 0 R>>", "/F 9 Tf (abcd) Tj", stream("", "a")), ErrNoWords},
 		"no font":                {pdfOf(plainFont, "(abcd) Tj"), ErrNoWords},
 		"an endless range":       {pdfOf(mappedFont, "/F 9 Tf", stream("", "beginbfrange <00000000> <FFFFFFFF> <0061> endbfrange")), ErrTooLarge},
+		"endless codes":          {pdfOf(mappedFont, "/F 9 Tf", stream("", "beginbfrange <"+strings.Repeat("00", 999)+"> <FF> <0061> endbfrange")), ErrTooLarge},
+		"a flood of objects":     {pdfOf(plainFont, "", slices.Repeat([]string{"[" + strings.Repeat("[]", 1<<20) + "]"}, 9)...), ErrTooLarge},
 		"a page that swells":     {pdfOf(plainFont, strings.Repeat(" ", largestStream+1)), nil},
 		"an unknown packing":     {saved("%PDF-1.4\n", "", onePage(plainFont, stream("/Filter/Other", "a"))...), nil},
-		"half a file":            {whole[:len(whole)/2], nil},
+		"half a file":            {strings.Split(whole, "endstream")[0], nil},
 		"too many objects":       {strings.Replace(whole, "xref\n0 5", "xref\n2000000000 5", 1), nil},
 	} {
 		if _, err := read(c.file); err == nil || c.want != nil && !errors.Is(err, c.want) {
