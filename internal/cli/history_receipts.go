@@ -100,6 +100,8 @@ func (o *outcomeOfOrder) explain(source mirror.Source, s history.Stay) error {
 		return fmt.Errorf("the copy at %s has %s under that path that wick did not put there%s. Only its member can delete those", at, files, example)
 	case history.Nameless:
 		return fmt.Errorf("the copy at %s has %s that it has fetched and not yet named, and that may be of this path%s. Unless it follows the site again, only its member can delete those", at, files, example)
+	case history.Left:
+		return fmt.Errorf("%s has left an earlier copy of the site in another folder%s, which no erasure reaches. Only its member can delete that", at, example)
 	case history.SetAside:
 		return fmt.Errorf("the copy at %s has %s of that path in %s, where it puts what was changed there%s. Only its member can delete those", at, files, mirror.ChangedFolder, example)
 	}

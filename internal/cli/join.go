@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -76,14 +77,17 @@ func holderJoinCommand(a *app) *cobra.Command {
 			} else if name, err = owner.Join(invitation.Link, name, folder); err != nil {
 				return err
 			}
-			return a.prepareCopy(owner.State, name, folder)
+			if err := a.prepareCopy(owner.State, name, folder); err != nil {
+				return err
+			}
+			return noteLeft(before.Following(invitation.Link.Block), folder)
 		}); err != nil {
 			return err
 		}
 		b, err := a.awaitServing(cmd.Context(), name, limit)
 		if errors.Is(err, errTurnedDown) {
 			if isNew {
-				defer func() { _ = os.Remove(folder) }() // which takes no folder that has anything
+				defer func() { _, _ = os.Remove(filepath.Join(folder, history.LeftFile)), os.Remove(folder) }() // which takes no folder that has anything
 			}
 			return errors.Join(err, a.change(cmd.Context(), func(s *home.State) error {
 				s.Unfollow(invitation.Link.Block)
@@ -101,6 +105,9 @@ func holderJoinCommand(a *app) *cobra.Command {
 			for _, place := range f.Places() {
 				a.sayBinLeft(place)
 			}
+			for _, former := range history.LeftCopies(f.Link.Block.Host(), folder) {
+				a.sayf("%s still has the site's files, and the owner's erasures do not reach those: delete that folder once you no longer need it.", printable(former))
+			}
 		}
 		if state, err := a.state(); err == nil && state.Block(name) != nil {
 			a.sayPaused(state.Block(name))
@@ -109,6 +116,14 @@ func holderJoinCommand(a *app) *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// noteLeft has a new folder name the one that a follower had before. The Following may be nil.
+func noteLeft(f *home.Following, folder string) error {
+	if f == nil || locateWithin(string(f.Folder), awakeTime).err != nil || sameFolder(string(f.Folder), folder) {
+		return nil
+	}
+	return history.NoteLeft(f.Link.Block.Host(), string(f.Folder), folder)
 }
 
 // prepareCopy makes the folder, unless what another router writes there could reach keys or another site's readers.

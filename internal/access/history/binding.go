@@ -203,6 +203,9 @@ func (b *bin) bind(ctx context.Context, inv inventory, e Erasure, named []string
 	}
 	bound.judgeSealed(named)
 	bound.lookAround(b.keeper.Site, b.inContact())
+	for _, folder := range b.keeper.Folders() { // of which only the top has that record
+		bound.noteLeft(b.keeper.Site, folder)
+	}
 	bound.Takes = setOf(bound.ids)
 	return bound.Receipt, cmp.Or(bound.handOver(ctx, texts), b.fillHollows(inv, bound.Takes))
 }
