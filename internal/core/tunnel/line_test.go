@@ -118,6 +118,7 @@ func TestPagesPassDownloadsWhateverTheLineDoes(t *testing.T) {
 		"falling to 1.2 Mbit/s": {10, func(h home) { h.hub.line.mbit = 1.2 }, 700 * ms, 0.9, 1.01},
 		"rising to 30 Mbit/s":   {10, func(h home) { h.hub.line.mbit = 30 }, 100 * ms, 0.8, 1.01},
 		"with heavy jitter":     {10, func(h home) { h.hub.line.jitter = 30 * ms }, 160 * ms, 0.8, 1.01},
+		"with a modem of 2 ms":  {30, func(h home) { h.hub.line.mbit, h.hub.line.queue = 30, 2*ms }, 100 * ms, 0.9, 1.02},
 		"beside a call":         {10, func(h home) { h.call(5) }, 200 * ms, 0.44, 0.51},
 		"beside an upload":      {10, home.upload, 500 * ms, 0.3, 0.8},
 		"beside two slow friends": {10, func(h home) {

@@ -80,19 +80,17 @@ type Controller struct {
 	burst  time.Duration
 	window int // bytes in flight; only a safeguard
 
-	probed     float64       // see guessRate
-	hint       float64       // the configured uplink, or 0
-	resting    float64       // the part of the hint that the path has not disproved
-	hintProved time.Duration // when going above the hint last ended in a cut to it
-	step       float64
-	cutTo      float64
-	beforeDip  float64
-	dipAt      time.Duration
-	carried    float64 // the rate at which the last stretch arrived
-	ownLoss    float64 // the share of packets that the path loses when not overloaded
-	// burstLimit falls when bursts overflow a buffer too shallow to show as delay.
-	burstLimit  time.Duration
-	overflowAt  time.Duration
+	probed      float64       // see guessRate
+	hint        float64       // the configured uplink, or 0
+	resting     float64       // the part of the hint that the path has not disproved
+	hintProved  time.Duration // when going above the hint last ended in a cut to it
+	step        float64
+	cutTo       float64
+	beforeDip   float64
+	dipAt       time.Duration
+	carried     float64 // the rate at which the last stretch arrived
+	ownLoss     float64 // the share of packets that the path loses when not overloaded
+	burstLimit  burstLimit
 	beforeCrawl float64 // the rate to return to, or 0; see Crawl
 
 	ceiling    ceiling
@@ -118,7 +116,7 @@ type Controller struct {
 
 // New returns the controller of a new tunnel. othersRate sums the Load of the router's other tunnels.
 func New(now time.Duration, uplinkKbit int, othersRate func(time.Duration, *Controller) float64) Controller {
-	c := Controller{othersRate: othersRate, unread: unread{lateAt: longAgo}, pacer: Pacer{busyUntil: now}, step: 1, burstLimit: MaxBurst, limitedAt: longAgo, queuedAt: longAgo}
+	c := Controller{othersRate: othersRate, unread: unread{lateAt: longAgo}, pacer: Pacer{busyUntil: now}, step: 1, limitedAt: longAgo, queuedAt: longAgo}
 	c.SetUplink(uplinkKbit)
 	c.setRate(cmp.Or(c.hint, defaultRate), 0)
 	return c
@@ -136,7 +134,7 @@ func (c *Controller) SetUplink(kbit int) {
 // SearchAfresh forgets what held the rate down, which may have been the carrier's doing.
 func (c *Controller) SearchAfresh() {
 	c.rounds = rounds{}
-	c.step, c.cutTo, c.ownLoss, c.burstLimit, c.resting, c.tolerance = 1, 0, 0, MaxBurst, c.hint, tolerance{}
+	c.step, c.cutTo, c.ownLoss, c.burstLimit, c.resting, c.tolerance = 1, 0, 0, burstLimit{}, c.hint, tolerance{}
 }
 
 func (c *Controller) setRate(rate float64, roundTrip time.Duration) {
@@ -153,7 +151,7 @@ func (c *Controller) setRate(rate float64, roundTrip time.Duration) {
 	if c.rounds.limit != 0 {
 		c.rate = min(c.rate, c.rounds.limit)
 	}
-	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
+	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit.of(MaxBurst))
 	c.window = int(min(c.rate*(2*roundTrip+4*MaxAckDelay).Seconds(), MaxPackets*MaxDatagram)) + min(max(int(c.rate/4), MaxDatagram), LeastWindow)
 }
 
@@ -179,7 +177,7 @@ func (c *Controller) TimeFor(bytes int) time.Duration { return SendingTime(bytes
 func (c *Controller) Full(now time.Duration) bool { return now-c.limitedAt < restAfter }
 
 // DropsWithoutQueue reports whether the path has lately overflowed with no delay to show for it, as a policer does.
-func (c *Controller) DropsWithoutQueue() bool { return c.burstLimit < MaxBurst }
+func (c *Controller) DropsWithoutQueue() bool { return c.burstLimit.limit != 0 }
 
 // Backlogged reports whether the rate is holding data back just now.
 func (c *Controller) Backlogged(now time.Duration) bool { return now-c.limitedAt < minTrialTime }
@@ -329,7 +327,7 @@ func (c *Controller) cut(now time.Duration, over *stretch, overflowed bool, roun
 	}
 
 	if overflowed && last.queue < highQueue {
-		c.burstLimit, c.overflowAt = max(c.burstLimit/2, minBurst), now
+		c.burstLimit.overflow(now, MaxBurst)
 	}
 	if overflowed || swamped || last.queue > fullQueue && !over.heldUp {
 		c.resting = min(c.resting, rate)
@@ -436,9 +434,7 @@ func (c *Controller) drain(now, queue time.Duration) {
 
 // Rest undoes what a passing disturbance caused, once the link is quiet.
 func (c *Controller) Rest(now time.Duration, next uint64, roundTrip time.Duration) {
-	if now-c.overflowAt > shallowMemory {
-		c.burstLimit = MaxBurst
-	}
+	c.burstLimit.fade(now)
 	if c.rate < c.resting && now-max(c.limitedAt, c.queuedAt) > restAfter {
 		c.tolerance.cuts = 0
 		c.setRate(c.resting, roundTrip)

@@ -73,6 +73,9 @@ func (l *Line) judge(now time.Duration, t *lineTrial) {
 	if overflowed || queued {
 		s.reach = min(laterReach, overshoot.Seconds()/t.took.Seconds())
 	}
+	if overflowed && excess <= lowQueue {
+		l.burstLimit.overflow(now, lineBurst)
+	}
 	switch {
 	case overflowed:
 		l.slowTo(now, min(t.offered, cmp.Or(l.rate, t.offered))*min(t.arrivedShare(), overflowCut), t.lossy)
