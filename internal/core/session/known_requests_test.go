@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -14,11 +13,9 @@ func TestAProgramWithAWrongPassIsNotConnectedOnlyToHang(t *testing.T) {
 	r.step(3)
 	connected := near.Established()
 	_, _ = near.Write([]byte("POST /"))
-	var breach error
 	if r.step(30 * second); connected && near.Err() == nil && len(r.accepted) == 0 {
-		breach = errors.New("it was connected, and has had neither an answer nor an error in 30 s")
+		t.Error("it was connected, and has had neither an answer nor an error in 30 s")
 	}
-	knownbug.Expect(t, "wrong-pass-hangs", breach)
 }
 
 func TestAGetWhoseReplyIsLostReachesOnlyOneOfTwoRouters(t *testing.T) {
