@@ -16,7 +16,7 @@ const (
 	leastLeap, driftParts = 5 * time.Second, 1000
 	// toldWithin is how long a friend who has to catch up first may take to tell the time.
 	toldWithin = time.Minute
-	// leapsEvery bounds how often one friend's word makes the router catch up.
+	// leapsEvery bounds how often one friend's word makes the router catch up, if another friend has not borne it out.
 	leapsEvery = 10 * time.Minute
 )
 
@@ -52,7 +52,8 @@ func (n *Node) MayHaveStood(length time.Duration) {
 func (n *Node) makeUpForPause() {
 	n.directory.Resync()
 	for i := range n.friends {
-		n.friends[i].lead.excusedUntil = n.loop.Now() + toldWithin
+		f := &n.friends[i]
+		f.lead.excusedUntil, f.lead.dissents = n.loop.Now()+toldWithin, f.up
 	}
 }
 
@@ -62,22 +63,38 @@ type lead struct {
 	leaptAt time.Duration // when it last made the router catch up
 	// Until then, a leap in its next word is that of a pause which is already known.
 	excusedUntil time.Duration
+	// dissents says that it was up at the last pause, and has shown no leap since.
+	dissents bool
 }
 
 // checkLeap takes a friend's word on the time. A friend sends one first whenever its tunnel comes up, or else once its witnesses have answered.
 func (n *Node) checkLeap(l *lead, heard witness.Telling) {
 	now := n.loop.Now()
 	leap, age, known := heard.AheadOf(l.last)
-	showsNewPause := known && leap > leastLeap+age/driftParts && now >= l.excusedUntil
-	if showsNewPause && n.directory.CaughtUp() && (l.leaptAt == 0 || now-l.leaptAt >= leapsEvery) {
+	showsPause := known && leap > leastLeap+age/driftParts
+	if showsPause && now >= l.excusedUntil && n.directory.CaughtUp() && !n.mayHaveLied(l) {
 		l.leaptAt = now
 		n.makeUpForPause()
 		n.reviewAnswering()
 	}
-	l.excusedUntil = 0
+	l.excusedUntil, l.dissents = 0, l.dissents && !showsPause
 	if !known || leap > -leastLeap { // a friend that has been paused itself will leap back
 		l.last = heard
 	}
+}
+
+// mayHaveLied reports whether a friend has lately started a catch-up, for a pause that another friend has not shown.
+// A true pause shows in the word of every friend who is up. The only one could keep the router dark without a lie.
+func (n *Node) mayHaveLied(l *lead) bool {
+	if l.leaptAt == 0 || n.loop.Now()-l.leaptAt >= leapsEvery {
+		return false
+	}
+	for i := range n.friends {
+		if f := &n.friends[i]; f.up && f.lead.dissents && &f.lead != l {
+			return true
+		}
+	}
+	return false
 }
 
 // forgetLeads follows a catch-up, which has made up for any pause that a friend who is down would yet show.

@@ -4,7 +4,10 @@ import (
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/doorset"
+	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/core/witness"
 )
 
 // SleepersState returns the state of a router that is off for half of the time, and has drawn nothing yet.
@@ -18,4 +21,9 @@ func (n *Node) SkipTries(tries int) {
 		try.Retry += tries
 		return n.send(link, try, seal)
 	}
+}
+
+// HearTime has a friend tell the router a time.
+func (n *Node) HearTime(friend tunnel.PeerID, unix int64) {
+	n.hearTime(friend, fixed.Append(nil, &witness.Word{Agreed: unix}))
 }

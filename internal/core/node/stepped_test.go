@@ -79,3 +79,42 @@ func TestARouterThatWakesCatchesUpOnlyOnce(t *testing.T) {
 		t.Error("it has begun to catch up again")
 	}
 }
+
+func TestEveryPauseOfAMachineStartsACatchUp(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for friends := 1; friends <= 3; friends++ {
+		m, others := withOutsiders(t, 10, 1, 1)
+		r := others[0]
+		join(r, m.Routers[:friends]...)
+		m.Start().Run(time.Minute)
+		for pause := range 5 {
+			m.Split(10, true)
+			r.Freeze(8 * time.Second)
+			m.Split(10, false)
+			if !m.Until(2*time.Second, func() bool { return !r.Node.Directory().CaughtUp() }) {
+				t.Fatalf("with %d friends, pause %d has started none", friends, pause)
+			}
+			m.Run(30 * time.Second)
+		}
+	}
+}
+
+func TestAFriendWhomAnotherDoesNotBearOutStartsOneCatchUpInTenMinutes(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	m, others := withOutsiders(t, 10, 1, 1)
+	r, catchUps := others[0], 0
+	join(r, m.Routers[:2]...)
+	m.Start().Run(time.Minute)
+	for lie := range int64(18) {
+		if r.Node.HearTime(1, 2e9+1000*lie); !r.Node.Directory().CaughtUp() {
+			catchUps++
+		}
+		r.Flush()
+		m.Run(30 * time.Second)
+	}
+	if catchUps != 1 {
+		t.Errorf("it has started %d", catchUps)
+	}
+}
