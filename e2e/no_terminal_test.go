@@ -111,7 +111,10 @@ func (d desk) publishesADocument(folder string, reader *localmesh.Router) (host 
 	d.says("Written by [name removed]", "comments")
 	d.picture("draft")
 	d.Press("Publish this page")
-	d.says("Salt.md")
+	d.says("Readers get its page, Salt.md")
+	if waiting := d.Value(`"[" + (document.querySelector(".badge")?.textContent ?? "") + "]"`); waiting != "[]" {
+		d.w.Errorf("the document still waits: %s", waiting)
+	}
 	text, err := os.ReadFile(folder + "/Salt.md")
 	d.w.check(err)
 	d.w.namesNobody(text)

@@ -8,8 +8,6 @@ A corrected document became a second page, so readers kept getting the old text,
 
 **Cause.** The button replaced no file, and nothing tied a page to its document.
 
-**Fix.** If the folder has another page of that name, the preview offers to replace it. The earlier text stays as `NAME.md.bak`, which is never published, since the member may have edited it. A document does not wait while a page of its name is no older.
-
-**What it does not do.** A page whose name has lost its author's is replaced too, but its document still counts as waiting: finding that name takes reading each document for every page that is shown.
+**Fix.** If the folder has another page of that name, the preview offers to replace it. The earlier text stays as `NAME.md.bak`, which is never published, since the member may have edited it. A document does not wait while a page of its name, with or without its authors', is no older.
 
 **Test.** `e2e.TestACorrectedDocumentReplacesItsPageAndWaitsNoLonger`, in Chromium and Firefox. It also shows that inflected names are pointed out.

@@ -175,14 +175,19 @@ func replacePage(_ context.Context, _ Member, _ Command, form url.Values) Result
 	return Result{Said: fmt.Sprintf("The earlier text is in %s, which readers do not get. Your document is unchanged.", filepath.Base(kept)), Names: []string{filepath.Base(kept)}}
 }
 
-// pageOf returns the name of the page beside a document that has its name and is no older, or "".
-func pageOf(document string) string {
-	path := strings.TrimSuffix(document, filepath.Ext(document)) + ".md"
+// pageOf returns the name of the page beside a document that has its name, with or without its authors', and is no older. It may be "".
+func pageOf(document string, authors []string) string {
 	saved, err := os.Stat(document)
-	if made, missing := os.Stat(path); err != nil || missing != nil || made.ModTime().Before(saved.ModTime()) {
+	if err != nil {
 		return ""
 	}
-	return filepath.Base(path)
+	for _, struck := range [][]string{nil, authors} {
+		name := manuscript.PageName(filepath.Base(document), struck)
+		if made, err := os.Stat(filepath.Join(filepath.Dir(document), name)); err == nil && !made.ModTime().Before(saved.ModTime()) {
+			return name
+		}
+	}
+	return ""
 }
 
 func writeNew(path string, text io.Reader) error {

@@ -165,7 +165,7 @@ func (m Member) heldFiles(site string, service home.Service, penNames []string) 
 		}
 		if manuscript.Takes(file.Name) && !service.OneFile {
 			held.Draft = template.URL("draft?" + url.Values{"site": {site}, "in": {service.Folder}, "path": {held.Path}, "pen": penNames}.Encode())
-			held.Page = pageOf(held.Path)
+			held.Page = pageOf(held.Path, file.Traces.Authors())
 		}
 		if file.Traces.OnlyNames() {
 			held.Unallowed = slices.DeleteFunc(file.Traces.Authors(), func(name string) bool { return naming.Among(penNames, name) })
@@ -195,7 +195,7 @@ func (v *view) HeldBack() int {
 	for _, b := range v.Report.Blocks {
 		for _, service := range b.Services {
 			for _, name := range service.HeldBack.Names {
-				if manuscript.Takes(name) && !service.OutOfReach() && pageOf(filepath.Join(service.Source, name)) != "" {
+				if manuscript.Takes(name) && !service.OutOfReach() && pageOf(filepath.Join(service.Source, name), service.HeldBack.Authors) != "" {
 					count--
 				}
 			}

@@ -65,7 +65,7 @@ func Convert(path string, file *io.SectionReader, penNames []string) (Page, erro
 		return Page{}, err
 	}
 	names := newStriker(slices.Concat(d.authors, metadata.Find(name, file).Authors(), metadata.MemberNames()), penNames)
-	page := Page{Name: names.fromFileName(strings.TrimSuffix(name, filepath.Ext(name))) + ".md", LeftOut: d.list()}
+	page := Page{Name: names.pageName(name), LeftOut: d.list()}
 	text, meant := d.markdown(names)
 	switch {
 	case strings.TrimSpace(meant) == "":
@@ -82,6 +82,15 @@ func Convert(path string, file *io.SectionReader, penNames []string) (Page, erro
 		page.HeldBack = found.String()
 	}
 	return page, nil
+}
+
+// PageName returns the name that Convert gives the page of a document with some authors. It reads no file.
+func PageName(document string, authors []string) string {
+	return newStriker(slices.Concat(authors, metadata.MemberNames()), nil).pageName(document)
+}
+
+func (s *striker) pageName(document string) string {
+	return s.fromFileName(strings.TrimSuffix(document, filepath.Ext(document))) + ".md"
 }
 
 // compoundFile starts Word's old format, in which it also wraps a document that has a password.
