@@ -91,3 +91,14 @@ func audit(t *testing.T, plan, seed, check, bug string) error {
 	}
 	return nil
 }
+
+func TestCIPlaysThePlansOfEveryFeature(t *testing.T) {
+	script := projectFile(t, ".ci/run")
+	var breach error
+	for _, name := range strings.Fields("full crowds merges histories inboxes old-disks seizure") {
+		if !strings.Contains(script, "--plan "+name+" ") {
+			breach = errors.Join(breach, fmt.Errorf("it leaves out %s", name))
+		}
+	}
+	knownbug.Expect(t, "plans-outside-ci", breach)
+}

@@ -55,3 +55,9 @@ func TestSpikesThatHaveEndedLeaveNoQueue(t *testing.T) {
 	}
 	knownbug.Unsteady(t, "stalls-leave-a-standing-queue", breach)
 }
+
+// If one draw in 200 loses a tunnel, one change to the draws in 13 fails the test of 16 draws above.
+func TestFriendsWhoSendIntoASlowLineStayUpInManyMoreDraws(t *testing.T) {
+	long.Heavy(t)
+	knownbug.Unsteady(t, "seeded-tests-tip", swamp(t, 0.064, 3, 200))
+}
