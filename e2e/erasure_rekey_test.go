@@ -207,6 +207,17 @@ func TestNoRestoreWritesBelowItsOwnSite(t *testing.T) {
 	})
 }
 
+func TestNoFolderThatHoldsAMirrorIsPublishedUnasked(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 4)
+		e, writing := w.publishEssays(owner), t.TempDir()
+		w.run(reader, "mirror", e.main, filepath.Join(writing, "ada"))
+		w.fails(reader, "move ada out of it", "publish", writing, "--as", "writing")
+		w.run(reader, "publish", filepath.Join(writing, "ada"))
+	})
+}
+
 func TestASecondRouterLeavesNoErasureUndoneUnasked(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {

@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -59,9 +62,12 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	if list != nil {
 		service.Listed = *list
 	}
+	isNew := !slices.ContainsFunc(state.Folders(), func(s home.Service) bool { return s.Folder == path })
+	if mirrors := mirrorsIn(path, found); isNew && len(mirrors) > 0 {
+		return fmt.Errorf("%s holds a mirror or a restored copy of a site, which your readers would get: move %s out of it. If they should get that, move it back afterwards", path, someNames(mirrors))
+	}
 	a.sayf("Publishing %s (%s), and whatever %s.", plural(found.Files, "file"), folder.Size(found.Bytes),
 		either(service.OneFile, "it is changed to later", "is added later"))
-	isNew := !slices.ContainsFunc(state.Folders(), func(s home.Service) bool { return s.Folder == path })
 	switch mayAsk := list == nil && isNew && a.attended(); {
 	case service.OneFile:
 	case !service.Listed && !found.Fronted:
@@ -90,6 +96,16 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 		a.sayf("To let a pen name through for good, run \"wick allow --name PEN-NAME %s\".", naming.Quote(path))
 	}
 	return nil
+}
+
+// mirrorsIn returns the copies of sites below a folder's top. To publish one by itself is the member's choice.
+func mirrorsIn(top string, found folder.Survey) (names []string) {
+	for _, hidden := range found.LeftOut[folder.ErrHidden] {
+		if name, ok := strings.CutSuffix(hidden, "/"+filelist.MirrorFolder+"/"); ok && mirror.IsCopy(filepath.Join(top, filepath.FromSlash(name))) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // takeUp lists a folder's files, unless a block has that folder and does not, even if it is paused or not served. What was

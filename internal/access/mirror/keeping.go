@@ -22,6 +22,12 @@ import (
 
 // This file and erasing.go have all that package history may read and change of a copy.
 
+// IsCopy reports whether any site has been copied into a folder.
+func IsCopy(folder string) bool {
+	_, err := os.Lstat(filepath.Join(folder, recordFile))
+	return err == nil
+}
+
 // HasRecord reports whether the folder has been a copy of this Site.
 func (c *Copy) HasRecord() bool { return c.has(c.own(recordFile)) }
 
