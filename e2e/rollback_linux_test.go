@@ -15,11 +15,13 @@ func TestASnapshotThatIsPutBackWithoutARebootServesNothingOldInASplit(t *testing
 	if !disk.Volatile("/dev/shm") {
 		t.Skip("this machine keeps no memos")
 	}
-	t.Run("a snapshot", func(t *testing.T) { startInASplit(t, true) })
-	t.Run("a restart", func(t *testing.T) { startInASplit(t, false) })
+	t.Run("a snapshot", func(t *testing.T) { startInASplit(t, 1) })
+	t.Run("the same snapshot twice", func(t *testing.T) { startInASplit(t, 2) })
+	t.Run("a restart", func(t *testing.T) { startInASplit(t, 0) })
 }
 
-func startInASplit(t *testing.T, isPutBack bool) {
+func startInASplit(t *testing.T, rollbacks int) {
+	isPutBack := rollbacks > 0
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 6, [][2]int{{0, 1}, {1, 2}, {2, 3}, {3, 1}, {0, 4}, {4, 5}})
 		w.lastFor(10 * time.Minute)
@@ -34,7 +36,12 @@ func startInASplit(t *testing.T, isPutBack bool) {
 		w.inStep(first, second)
 		w.reads(w.mesh[3], e.main, "lamps.txt", "Second edition")
 		bridge.Kill()
-		if first.Kill(); isPutBack {
+		first.Kill()
+		for i := range rollbacks {
+			if i > 0 {
+				w.check(first.Start(w.ctx))
+				time.Sleep(20 * time.Second)
+			}
 			putBack()
 			e.put("lamps.txt", "On lamps")
 		}

@@ -51,7 +51,7 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 	}
 	if _, again := s.d.editionsRead.LoadOrStore(s.block, true); err != nil {
 		s.d.editionsRead.Delete(s.block)
-	} else if state := s.d.diskState.Load(); s.file.Damaged() || s.hasGoneBack(&stored) || !again && (state == diskOld || state == diskCopied && !s.file.AsWritten()) {
+	} else if state := s.d.diskState.Load(); s.file.Damaged() || s.hasGoneBack(&stored) && !s.isCatchingUp(&stored) || !again && (state == diskOld || state == diskCopied && !s.file.AsWritten()) {
 		replica.PutBack(&stored)
 	}
 	return stored, s.note(err)
@@ -61,6 +61,23 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 func (s *editionStore) hasGoneBack(stored *edition.Holder) bool {
 	var last edition.Vector
 	return s.file.Exists() && last.UnmarshalText([]byte(s.d.dir.RememberedEdition(s.block))) == nil && !stored.Edition().Covers(last...)
+}
+
+// isCatchingUp reports whether an edition itself says that its holder must hear of later ones before it serves.
+func (s *editionStore) isCatchingUp(h *edition.Holder) bool {
+	if _, trusts := h.Trusted(); (siteRouter{s.d}).State().Following(s.block) != nil {
+		return !trusts
+	}
+	return replica.NotesOf(h).Awaiting
+}
+
+// remember has the machine's memory name an edition that has been stored. That keeps lost changes until the holder has caught up,
+// since the snapshot may be put back again.
+func (s *editionStore) remember(h *edition.Holder) {
+	if !s.hasGoneBack(h) || !s.isCatchingUp(h) {
+		latest, _ := edition.Vector{}.With(h.Edition().Latest()...).MarshalText() // which never fails
+		s.d.dir.RememberEdition(s.block, string(latest))
+	}
 }
 
 // importOld takes up what an earlier release has stored about the block, if anything. That stays until the edition is on the disk.
@@ -86,8 +103,7 @@ func (s *editionStore) Save(h edition.Holder) error {
 	_ = os.Mkdir(s.d.dir.Path(editionsFolder), 0o700) // if it is not there then, the save fails
 	err := s.file.Save(h)
 	if s.d.sealing.Changed(); err == nil {
-		latest, _ := edition.Vector{}.With(h.Edition().Latest()...).MarshalText() // which never fails
-		s.d.dir.RememberEdition(s.block, string(latest))
+		s.remember(&h)
 	}
 	if err == nil && s.imported {
 		s.imported = false
