@@ -44,11 +44,10 @@ func TestAnInboxsFormInWicksBrowserChecksAndSealsTheFile(t *testing.T) {
 		d.Type("Send that file as it is", " ")
 		d.choose("poem.md", strings.Replace(signed, "Ada Quill", "Jo Real", 1))
 		d.Press("Send")
-		d.settles("Your file is delivered")
-		d.Submit("Search what", link)
+		d.says("Delivered: poem.md")
 		d.choose("plain.txt", "A poem.")
 		d.Press("Send")
-		d.settles("Your file is delivered")
+		d.says("Delivered: plain.txt")
 		files, _ := filepath.Glob(folder + "/[^.]*")
 		if left, _ := filepath.Glob(writer.Dir + "/sending-*"); len(files) != 2 || left != nil {
 			t.Errorf("the inbox has %q, and the sender has kept %q", files, left)

@@ -12,6 +12,7 @@ The home page was too wide for a phone, could not stop following a site with new
 | A site with unread entries had no "Stop following" | It has |
 | Under `wick page`, a link in the search box gave "Nothing was found" | The page says that it is a link, and offers to follow it |
 | A second router knew a site only as "wick-copy" | The form takes a name. An invitation has none, since the owner's name for a site is private |
+| An inbox's second router did not count the deliveries that wait | Its card does |
 | A refused invitation left an empty folder | The command removes the one that it has made |
 | A retired router was told only of "a newer registration" | It is told that it may have been retired. It cannot know |
 

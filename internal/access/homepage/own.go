@@ -29,6 +29,7 @@ type site struct {
 	Copy      bool // this is one of its second routers
 	// KeepsInbox says that it takes deliveries as such, although it publishes nothing.
 	KeepsInbox bool
+	Deliveries int // that wait here for the inbox
 
 	status control.Block
 }
@@ -73,6 +74,9 @@ func (v *view) sites() (sites []site) {
 		s := site{Block: b, Condition: conditions.Replace(doctor.Condition(status, v.Report.Running)), Copy: v.Report.State.Following(b.Address) != nil, Healthy: doctor.Healthy(status), status: status}
 		if following := v.Report.State.Following(b.Address); following != nil {
 			s.KeepsInbox = following.Offer.Inbox != home.InboxOffer{}
+			if live := first(v.Report.Follows, func(f control.Following) bool { return f.Name == following.Name }); live != nil {
+				s.Deliveries = live.Deliveries
+			}
 		}
 		if b.Standing == home.Held && len(b.Services) == 0 && !s.KeepsInbox {
 			s.Condition, s.Healthy = "not published", false

@@ -102,3 +102,18 @@ func TestNoSiteIsCopiedOverAMembersFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInboxsSecondRouterCountsWhatWaits(t *testing.T) {
+	s, b := newScene(t), home.Block{Name: "post", Address: claim.Address{7}}
+	following := home.Following{Name: b.Name}
+	following.Link.Block = b.Address
+	following.Offer.Inbox.Largest = 1
+	s.member.Examine = func(context.Context) (r doctor.Report) {
+		r.State = &home.State{Blocks: []home.Block{b}, Follows: []home.Following{following}}
+		r.Blocks, r.Follows = []control.Block{{Name: b.Name}}, []control.Following{{Name: b.Name, Deliveries: 2}}
+		return r
+	}
+	if page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String(); !strings.Contains(page, "Waiting here now: 2.") {
+		t.Error(page)
+	}
+}

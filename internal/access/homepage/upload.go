@@ -43,12 +43,12 @@ func (p *Page) upload(w http.ResponseWriter, r *http.Request) {
 // sendUpload returns the address of the page that shows the outcome.
 func (p *Page) sendUpload(ctx context.Context, form url.Values, name string, file io.Reader) string {
 	again := url.Values{"link": form["link"]}
-	refuse := func(err error) string { return "upload" + p.remember(failure("", err, name)) + "&" + again.Encode() }
+	show := func(o outcome) string { return "upload" + p.remember(o) + "&" + again.Encode() }
 	folder, err := os.MkdirTemp(p.member.Dir.Path(""), "sending-")
 	if err != nil {
-		return refuse(err)
+		return show(failure("", err, name))
 	}
-	discard := func() { _ = os.RemoveAll(folder) } // what stays is in the router's private directory
+	defer func() { _ = os.RemoveAll(folder) }() // what stays is in the router's private directory
 	path := filepath.Join(folder, name)
 	var traces metadata.Traces
 	if err = writeNew(path, file); err == nil {
@@ -60,22 +60,12 @@ func (p *Page) sendUpload(ctx context.Context, form url.Values, name string, fil
 		err = errors.New("Nothing was sent, since " + name + " names " + traces.String() + ".\nClean it, or choose it again and agree to send it as it is")
 	}
 	if err != nil {
-		discard()
-		return refuse(err)
+		return show(failure("", err, name))
 	}
 	form.Set("name", name)
-	isFirst := false
-	back := p.once("upload", form, func() string {
-		isFirst = true
-		return "inbox" + p.await(buttons["send"].busy, func() outcome {
-			defer discard()
-			b := buttons["send"]
-			b.subjects = nil
-			return p.press(ctx, b, url.Values{"path": {path}, "link": form["link"], "allow": {"true"}})
-		})
+	return p.once("upload", form, func() string {
+		b := buttons["send"]
+		b.subjects, b.done = nil, "Delivered: "+name
+		return show(p.press(ctx, b, url.Values{"path": {path}, "link": form["link"], "allow": {"true"}}))
 	})
-	if !isFirst {
-		discard()
-	}
-	return back
 }

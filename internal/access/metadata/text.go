@@ -242,15 +242,16 @@ func (s *search) metaTags(page []byte, markdown bool) {
 // FrontMatter splits off the block of properties with which a text may start, and which editors hide.
 // A block between two rules of three dashes counts only if it begins with a key.
 func FrontMatter(text []byte) (matter, rest []byte) {
-	at := frontMatter().FindSubmatchIndex(text[:min(len(text), reach)])
+	start := bytes.TrimLeft(text, " \t\n\f\r") // the pattern is far slower at that
+	at := frontMatter().FindSubmatchIndex(start[:min(len(start), reach)])
 	for group := 2; group < len(at); group += 2 {
 		if at[group] >= 0 {
-			return text[at[group]:at[group+1]], text[at[1]:]
+			return start[at[group]:at[group+1]], start[at[1]:]
 		}
 	}
 	return nil, text
 }
 
-var frontMatter = lazily(`\A\s*(?:` +
+var frontMatter = lazily(`\A(?:` +
 	`---+[ \t]*\w*\r?\n((?:[ \t]*(?:#.*)?\r?\n)*[ \t]*(?:\{|["']?[\pL_][^:=\n]{0,60}[:=：])(?s:.*?))\n(?:---+|\.\.\.)|` +
 	`\+\+\+[ \t]*\r?\n((?s:.*?))\n\+\+\+|;;;[ \t]*\r?\n((?s:.*?))\n;;;)[ \t]*(?:\r?\n|\z)`)
