@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
@@ -61,5 +63,17 @@ func TestARekeySaysWhyItUnlistsIfARivalsNoticeNeverComes(t *testing.T) {
 		w.run(w.mesh[0], "site", "resume", "library")
 		w.run(w.mesh[0], "claim", "library", "--public")
 		w.fetch(w.mesh[1], s)
+	})
+}
+
+func TestARekeyKeepsASitePublicThoughARivalStoppedBeforeItsNotice(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, s, _ := rekeyAheadOfItsNotice(t)
+		var breach error
+		if w.run(w.mesh[0], "rekey", "library") != s.host {
+			breach = errors.New("the site has been unlisted, although neither router was asked to")
+		}
+		knownbug.Expect(t, "stopped-rival-unlists-a-site", breach)
 	})
 }

@@ -22,4 +22,6 @@ No known bug's name covers a wrong answer. Only four judgements can have one: a 
 
 **What is left.** Seven open bugs still name breaches, and CI passes with those. Each name stops working when its bug is closed.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `check.TestARouterThatCrossesASplitExcusesNoFollower`, `check.TestAVersionThatWasReplacedLongAgoIsNeverExpected` and `plan.TestNoLinkIsCutDuringAnUpgrade`.

@@ -10,4 +10,8 @@ A page that waited for an absent site turned into an error, and stopped trying, 
 
 **Fix.** A page that has begun to wait also reloads after wick's own 504, every 15 s. A first request still does not.
 
+**Cost.** A waiting page asks again every 15 s while its own router is cut off.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `browser.TestAWaitingPageKeepsTryingWhileTheReadersRouterIsCutOff`.

@@ -14,4 +14,6 @@ The versions of a small file that keeps changing could use up the inodes of a co
 
 **Fix.** A disk counts as full once it has under an eighth of its inodes, and under 4,096. A copy then does what it does on any full disk: a second router keeps its versions and asks. An inbox stops at the same mark.
 
+**Cost.** A copy or an inbox stops with up to 4,096 inodes free, where it went on to the last 16.
+
 **Test.** `mirror.TestAFileThatKeepsChangingUsesUpNoDisksInodes` and `mirror.TestAFollowerKeepsEveryVersionAndAsksBeforeTheLastInodes`.

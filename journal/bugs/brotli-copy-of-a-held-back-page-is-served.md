@@ -10,4 +10,8 @@ A held-back page's copy in Brotli was served, with the member's name or the site
 
 **Fix.** A file that ends in `.br` is unpacked and searched, and so is Zstandard. Holding them back unread would have let `wick allow` release the link.
 
+**Cost.** Such files are unpacked when they are judged, which was not timed.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `metadata.TestALinkIsFoundHoweverItIsCutOrPacked`.

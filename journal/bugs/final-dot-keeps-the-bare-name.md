@@ -10,4 +10,8 @@ Under a link with a final dot, a program's redirects and cookies kept the bare n
 
 **Fix.** A final dot is passed over, and stays.
 
+**Cost.** None is known.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `message.TestOnlyHostsAreRenamed`.

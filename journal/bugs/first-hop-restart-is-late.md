@@ -15,4 +15,6 @@ In twelve meshes in virtual time, with the slow friend on 500 kbit/s, a page too
 
 **Elsewhere.** The other searches of `doorset` wait too, but each of them draws doors or judges friends, which a router must not do before it has caught up.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `node.TestAnOwnerThatRestartsAsItsUsualFirstHopDiesAnswersInTime`, which fails without the fix.

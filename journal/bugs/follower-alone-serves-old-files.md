@@ -60,6 +60,7 @@ In both runs every reader has had P throughout, and wick has told nobody that Q 
 | The first router is running, but cut off | It then shows the edit to nobody, on its own side too, and the status says that the follower holds it back |
 
 Every edit that a reader or a status has confirmed is covered by [the rule for publishing](../publishing-a-change.md), so this part is a limit.
+A seventh model, which had written neither the argument nor that review, failed to refute it too.
 
 **Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 

@@ -12,4 +12,6 @@ State: fixed. Rank 2. Harm: exposure.
 
 **Cost.** Leaving takes one more step for up to a week after an order.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestASecondRouterLeavesNoErasureUndoneUnasked`.

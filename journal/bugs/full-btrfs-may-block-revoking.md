@@ -16,4 +16,6 @@ On a Btrfs disk that kept filling, the fifth revocation failed, and so did all l
 
 **Cost.** A state that was written on a full disk has no checksum from Btrfs until its next change. Each state that was written in the usual way uses up one spare when the disk is next full.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `store.TestTheReserveServesOnABtrfsDiskThatKeepsFilling`, which needs root and fails without the mark.

@@ -10,4 +10,8 @@ State: fixed. Rank 2. Harm: lost data.
 
 **Fix.** Both commands share one check, which names the folder and counts the files. The inbox gets them once the router has joined again.
 
+**Cost.** None is known.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestASecondRouterThatGivesAnInboxUpTellsOfItsDeliveries`.

@@ -18,4 +18,8 @@ The home page was too wide for a phone, could not stop following a site with new
 
 **Not shown.** A site that did not answer for 30 s after a friend's restart was seen once, and was not sought.
 
+**Cost.** None is known.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestARevocationStaysOnThePageUntilTheMeshHasHeardOfIt`, `e2e.TestAWriterDoesEveryJobOnTheHomePageByKeyboard`, `e2e.TestAnOldDiskBringsBackNothingThatWasWithdrawn` and `homepage.TestALinkInTheSearchBoxOfAnOrdinaryBrowserIsCalledOne`. The name and the retired router's words have none.

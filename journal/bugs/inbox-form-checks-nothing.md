@@ -18,4 +18,8 @@ In `wick browse`, an inbox's form sent a file that named its author without a wa
 
 **What is left.** [The form in another browser](inbox-form-in-another-browser.md).
 
+**Cost.** The file is first written into the router's directory, and the visitor sees the home page in place of the inbox's.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestAnInboxsFormInWicksBrowserChecksAndSealsTheFile`, in Chromium and Firefox, and `homepage.TestAFileComesOnlyAfterThePagesToken`.

@@ -15,4 +15,6 @@ No virtual machine was tried: the test puts back the state and both memos.
 
 **Cost.** After the clock has been set by over 10 s, a stopped router gives spare links, as after the machine's start.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `home.TestAMachineThatIsPutBackWithItsMemoryGivesOutNoRevokedLink`.

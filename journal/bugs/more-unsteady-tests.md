@@ -12,4 +12,8 @@ Three of the last whole runs of the tests for 0.7.0 each found another unsteady 
 
 **What is left.** Tests with real processes, and the audit's plans, have no seed that repeats them. A machine that stalls can still fail those.
 
+**Cost.** Runs of one commit no longer try other draws, which takes `.ci/seeded fresh`.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestATakeoverPublishesNoFileOfTheFollowersMember`.

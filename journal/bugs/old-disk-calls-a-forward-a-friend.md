@@ -10,4 +10,8 @@ With one friend, `wick status` told an old disk to add that friend again for a f
 
 **Fix.** It goes by whether a friend was lost.
 
+**Cost.** None is known.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `home.TestAnOldDiskTakesNoLostNicknameForItsOnlyFriend`.

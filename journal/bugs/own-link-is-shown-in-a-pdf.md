@@ -14,4 +14,6 @@ A PDF that showed your site's secret link as plain words was served, so a reader
 
 **What it does not do.** A picture of a link is not read. A PDF that cannot be read is held back, and is the member's to allow.
 
+**Cost.** That of [reading PDFs](names-that-no-pattern-finds.md): a larger program, and about six times the time for each.
+
 **Test.** `folder.TestNoPDFShowsItsOwnSitesLink`, `metadata.TestWhatAPrintedPDFShowsIsFound` and `metadata.TestALinkIsFoundHoweverItIsCutOrPacked`.

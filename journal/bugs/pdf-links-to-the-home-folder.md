@@ -10,4 +10,8 @@ A PDF with a link into the member's home folder was served, and showed the name 
 
 **Fix.** Each text of a PDF's objects is searched for them. So are XMP's properties and PNG's texts, which had the same gap.
 
+**Cost.** A file with such an address is held back, also one that was served before.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `metadata.TestAPDFsOwnPropertiesAndAddressesAreRead`.

@@ -10,4 +10,8 @@ A PDF whose title or subject had the account's full name was served.
 
 **Fix.** Each text of every object is decoded and searched, as [its words](own-link-is-shown-in-a-pdf.md) are.
 
+**Cost.** That of [reading PDFs](names-that-no-pattern-finds.md).
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `metadata.TestWhatAPrintedPDFShowsIsFound`.

@@ -14,4 +14,6 @@ A reader who was added after the computer's start, and before the router had cau
 
 **Cost.** One more record in the mesh for each such link. The command does not wait for it.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `home.TestThePhraseBringsBackALinkFromBeforeTheRouterCaughtUp`. Its recovered router now has the mesh's notices, as a real one does.

@@ -17,4 +17,6 @@ A command that ends before it has asked for a phrase drops what was typed ahead.
 
 **Cost.** A script that runs `wick keys phrase` in a terminal of its own must press Enter.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `cli.TestNoPhraseStaysInTheTerminal` and `cli.TestAPhraseThatIsTypedTooSoonDoesNotReachTheShell`.

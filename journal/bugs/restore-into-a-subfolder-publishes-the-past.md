@@ -12,4 +12,8 @@ State: fixed. Rank 1. Harm: exposure.
 
 **Elsewhere.** `wick mirror` had no such excuse. `wick second-router join` has one, for a folder that becomes the copy.
 
+**Cost.** A script that restores below the site's folder now fails, and must name another.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestNoRestoreWritesBelowItsOwnSite`.

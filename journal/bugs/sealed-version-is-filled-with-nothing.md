@@ -15,4 +15,6 @@ If a crash or a full disk had interrupted the sealing of a renamed file of over 
 
 **Cost.** That text stays readable until the next try.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `history.TestAVersionThatIsSealedTwiceStillGivesItsTextToAHollowOne` failed in 2 of 3 runs before the fix, since the files are in no order. `history.TestAVersionThatCannotBeSealedYetKeepsTheTextThatItShares` failed in 3 of 3.

@@ -10,4 +10,8 @@ The copies that Sphinx makes of a site's sources were served with an author that
 
 **Fix.** A known ending before `.txt` counts, for Markdown, pages and data too. Sphinx's directives for authors are read.
 
+**Cost.** Such copies are held back, also those that were served before.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `metadata.TestOneWordOfANameInTheMiddleOfACommentIsFound`.

@@ -10,4 +10,8 @@ A link that was revoked with no friend up vanished from Your sites, while a seco
 
 **Fix.** The list keeps a line for them, until the mesh has stored each and no second router may honour one. It has no reader's name, since the state keeps none for a revoked link.
 
+**Cost.** None is known.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestARevocationStaysOnThePageUntilTheMeshHasHeardOfIt`, in Chromium and Firefox.

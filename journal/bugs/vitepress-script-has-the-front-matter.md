@@ -10,4 +10,8 @@ A generator's scripts were served with the author and the place from each page's
 
 **Fix.** A script, also one within a page, is searched for the key `author` with a name for its value. All fields of an object that is called front matter are read, even in a library. A script or a style sheet is no front page.
 
+**Cost.** Such scripts are held back, and their pages may not work without them.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `metadata.TestFieldsThatAGeneratorHasCopiedIntoAScriptAreFound`.

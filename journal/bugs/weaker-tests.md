@@ -6,6 +6,8 @@ Six tests were loosened for 0.7.0, and none of them named a bug for what it let 
 
 **Found by.** A review of the journal and the history, by a model, which found it in commits 2a188c73, 5d10e495, 37b44a21, 20409e90 and f11f21e0 but on no list of bugs.
 
+**Cause.** Each was changed to fit new code or an unlucky draw, as the table says.
+
 **Fix.** Two are back as they were. Three earlier forms would fail a right program, so they have successors. The sixth has lost its trigger.
 
 | Check | How it was loosened | Now |
@@ -18,5 +20,7 @@ Six tests were loosened for 0.7.0, and none of them named a bug for what it let 
 | A herald's forgotten tether | Its script's flag `--all-guards` is gone, so nothing leads a router back to its first guard | The script is gone too. [The bug's own test](herald-forgets-tether-that-it-lists.md) still plays that return |
 
 **Cost.** The leak tests make five more runs of about 25 s each.
+
+**Tried and failed.** The commits have no other attempt.
 
 **Test.** `explain.TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage`, `tunnel.TestASlowLineIsNotFloodedAtFirst`, `routing.TestRoutingLinksNoBlocksOfOwnersThatGoAway`, `session.TestAnAnswerTakesTheWayWithTheLeastLoadOnceThereIsACrowd` and `e2e.TestEveryRequestThatIsWrittenInTimeGoesWithItsHello`.

@@ -23,4 +23,6 @@ The audit's member runs that command for the one site that has two heirs, as it 
 
 **Elsewhere.** `wick keys recover` reads the same notice, but of a router that has been lost. No claim of that one is fresh.
 
+**What is left.** [A rival whose notice never comes](stopped-rival-unlists-a-site.md).
+
 **Test.** `e2e.TestARekeyKeepsASitePublicThoughARivalsNoticeIsLate`, which fails without the wait, and `e2e.TestARekeySaysWhyItUnlistsIfARivalsNoticeNeverComes`.

@@ -37,4 +37,6 @@ And every site would be open to [old key lists](old-key-lists-show-which-link.md
 
 **What is left.** [The request still arrives](wrong-pass-reaches-a-program.md).
 
+**Cost.** 4 kB in place of filler, 2 ms at the reader, and a second round trip for readers with 0.7.0. [The design](../locked-answers.md#what-it-costs) has the figures.
+
 **Test.** `node.TestTheTrueSecretWithAWrongPassReadsNothing` and `node.TestALinkThatAnOldDiskHasForgottenReadsNothing` failed before. `session.TestTheKeysOfTheHandshakeOpenNoAnswerBeforeTheLink` plays a reader that keeps no rule.
