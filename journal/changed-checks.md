@@ -115,3 +115,33 @@ A model that wrote none of these changes read them and the code that they check,
 | `session.FuzzHello` knows a slot's cover (`485247db`) | Rightly changed for that cover, and otherwise stricter | Under a slot's cover the hello itself says whether a pass is withheld, so the old demand was wrong there. Every other cover, also an unknown one, must still count as withheld. A hello without a cover must now keep its own word, and no content may be read from under a cover |
 | CI's fuzz targets keep their files in memory (`16377080`) | As strict | The targets, their counts and the limit of 10 s are the same, and no target depends on a sync. Only the stored inputs still meet a disk, in the ordinary tests |
 | `study.TestDefaultsLeaveOnlyTheFirstHop` expects `traffic-full-line` to fail (`0ba1c9df`) | Rightly changed | Every analysis that the test had at `701559c6` is held to the same 20%, with the same seeds. The new one is told more than the logs, and shows [an open bug](bugs/friend-notices-a-full-line.md) that the promises name. Its subtest fails once that no longer shows, but would not notice if the leak grew |
+
+## After `585d2b71`
+
+A model that wrote none of these changes read each that took a line from a test, the audit or `.ci`, up to `e4f4cac1`. It ran only the tests that it added, and planted no faults.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The audit's member opens a public site again that a rekey beside a rival has unlisted | **Weaker**, and now has [an open bug](bugs/stopped-rival-unlists-a-site.md) | It does so whatever the command has said. Only `e2e` would notice a rekey that always unlisted beside a rival |
+| Five tests went with the order by due times | Three were **lost needlessly**, and are back | They hold in the order of sizes too. One other is now expected to fail, with an open bug, and one tested only the order that has gone |
+| **invited** lets a GET with the secret alone arrive | As strict on the probes that it had | Half of those keep their cookie, and are judged as before. The others are new, and may get no answer. Their excuse is wider than [its bug](bugs/wrong-pass-reaches-a-program.md): it also holds after a revocation, and would outlast a fix |
+| The upgrade plans start from 0.7.0, cut no link, and have lost two excuses | Stricter | But no plan now upgrades a running mesh from 0.6.0 |
+| `holders.TestAFileStaysUpThoughItWasEditedAsItsFollowerReturned` repeats its story until the follower wins a race | Rightly changed | It was expected to fail. Every round is judged, and the refusal after a signpost is [still open](bugs/restarted-follower-refuses-an-edit.md) |
+| A follower without a lease may keep an earlier edition | Rightly changed | Only with no signpost and no other follower. The old demand holds otherwise, and 120 stories cover the new case |
+| The two slowest lines have 60 seeds | As strict | A third may fail, as before, and that now names an open bug |
+| Planted loss, a crowd's ways, and linked blocks | Stricter | The first has lost its allowance, the second has tighter edges, and the third pools eight runs under the same bound |
+| The doctor's two warnings of a former address | Rightly changed | Those files are now held back, and two tests demand that |
+| A takeover uses a key file in virtual time | As strict | Its demands are the same, the rekey must now exit with 0, and the next test still types a phrase |
+| An addition that friends have no room for exits with 3 | Stricter | The words and the time are demanded as before |
+| The tests that were expected to fail, of bugs that are now fixed | Stricter | They must pass. The PDF is now whole, and the recovered router has the mesh's notices. A saved page passes only with the extension, and the rest is [open](bugs/saved-page-needs-the-extension.md) |
+| Plantings, `unnoticedCopy`, the holders' mesh, and mocks and rigs that follow new code | As strict | Each plants or demands the same. `unnoticedCopy` clears a memo that would have made its tests easier |
+
+It also tried to refute each exception that [the promises](../docs/promises.md) have gained without an open bug.
+
+| Exception | Verdict |
+| --- | --- |
+| A silent friend is awaited for 6 s after a quick restart | Not refuted. That friend has been silent for 20 s before, so it is [the same limit](bugs/long-silent-friend-hides-a-rekey.md) |
+| Any member sees that an unlisted site exists, and its guard sees when it is up | Not new, since the threat model had both. But it is a choice and **no limit**: addresses that only a link can recognise would hide the site, at the price of one public order of claims |
+| A depot's router with a link can tell which pages it sends | Not new, and off by default. Private retrieval would hide that, so it is no limit either |
+| An old disk gets an unused invitation, or an option that shows more, only as a command | Not new. It is the safe side, and the member is told |
+| A phrase brings back links with no exception | Slightly too strong: [three kinds of spare link](bugs/phrase-misses-a-random-link.md) need `--link` |
