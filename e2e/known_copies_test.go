@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
@@ -93,4 +95,33 @@ func TestASiteThatAScriptBeginsLeavesNoKeyOnTheRouter(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "keys-stay-on-the-router", breach)
+}
+
+func TestAnErasureLeavesTheTextOfAnEarlierNameThatRelease07HasSealed(t *testing.T) {
+	long.Test(t)
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		d := newWithdrawal(t)
+		d.world.write(filepath.Join(d.folder, "draft.txt"), strings.Repeat("A long text. ", 100_000))
+		then := d.calm(d.first, d.second)
+		d.check(os.Rename(filepath.Join(d.folder, "draft.txt"), filepath.Join(d.folder, "novel.txt")))
+		d.calm(d.first, d.second)
+		d.passDays(history.SealDays+2, d.mesh...)
+		sealed, _ := filepath.Glob(filepath.Join(d.copied, mirror.SealedFolder, "*", "*", "*"))
+		for _, path := range sealed { // 0.7.0 wrote no need
+			text, _ := os.ReadFile(path)
+			kept, _, _ := strings.Cut(string(text), "needs ")
+			d.world.write(path, kept)
+		}
+		d.removeLabels(d.copied)
+		d.check(os.Remove(filepath.Join(d.folder, "novel.txt")))
+		d.calm(d.first, d.second)
+		d.says(d.first, 1, "also takes the text of draft.txt", "history", "erase", "essays", "novel.txt")
+		restore := []string{"history", "restore", "essays", t.TempDir(), "--at", then, "--only", "draft.txt"}
+		d.run(d.first, restore...)
+		d.passDays(history.ErasureDays+1, d.mesh...)
+		restore[3] = t.TempDir()
+		_, breach = d.first.Wick(d.ctx, restore...)
+	})
+	knownbug.Expect(t, "erasure-takes-an-earlier-names-text", breach)
 }

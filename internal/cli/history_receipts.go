@@ -178,7 +178,7 @@ func (o *outcomeOfOrder) checkOtherNames(after []history.Recollection) error {
 			texts[v.Sum] = texts[v.Sum] || v.Size > 0 && !v.Pending() && o.goes(r, v)
 		}
 	}
-	var names []string
+	var names, hollow []string
 	for _, r := range after {
 		for _, v := range r.Versions {
 			under := history.IsUnder(v.Name, o.path)
@@ -186,7 +186,7 @@ func (o *outcomeOfOrder) checkOtherNames(after []history.Recollection) error {
 			switch {
 			case v.Size == 0 || slices.ContainsFunc(r.Erasures, func(e history.Erasure) bool { return r.Name != "" && e.Takes.Takes(v) }):
 			case v.Hollow && texts[v.Sum]:
-				o.sayf("%s had the same text before it was renamed, and that version is sealed without a file of its own. If wick 0.7.0 has sealed it, it may lose its text too.", printable(v.Name))
+				hollow = append(hollow, v.Name) // any other has just been given its text
 			case !v.Kept || v.Hollow:
 			case here && !under && texts[v.Sum]:
 				names = append(names, v.Name)
@@ -195,7 +195,10 @@ func (o *outcomeOfOrder) checkOtherNames(after []history.Recollection) error {
 			}
 		}
 	}
-	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) > 0 {
+	if hollow = slices.Compact(slices.Sorted(slices.Values(hollow))); len(hollow) > 0 && len(names) == 0 {
+		return fmt.Errorf("this also takes the text of %s from before a renaming, which wick 0.7.0 has sealed without a file of its own%s", someNames(hollow),
+			either(o.now, "", ". To keep that, run this again with --cancel"))
+	} else if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) > 0 {
 		return fmt.Errorf("the same text stays under %s: %s. To be rid of it, delete and erase those too", plural(len(names), "other path"), someNames(names))
 	} else if count := max(unopened(o.before), unopened(after)); count > 0 && o.path != "" {
 		return fmt.Errorf("wick cannot tell whether the same text stays under another path, since %s", whyUnopened(count, o.key))
