@@ -10,4 +10,8 @@ The lab's test of every kind of event failed in 2 of about 110 runs, before [a m
 
 At ea0a1283 it passed 94 runs of 94, on eight cores that other tests kept full. A rate of 1 in 55 would give that one time in six, so it is still not ruled out.
 
-**Test.** `run.TestEveryKindOfEventOnTwoMachines`, unchanged.
+**Another failure.** In a whole run of the checks on an overloaded machine, 60 of 185 fetches failed. The report blamed 51 on the reader's late start, by 9 s, and one of the two machines carried no packet for 10 s.
+That machine has the routers that restart on an old and an empty disk, for which the lab syncs many files. We infer that those waited behind builds' writes. The run's logs were not kept.
+The tests' routers now have their disks in memory. Their events, limits and seeds are the same, and the package passed 3 runs of 3.
+
+**Test.** `run.TestEveryKindOfEventOnTwoMachines`.

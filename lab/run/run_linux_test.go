@@ -127,12 +127,22 @@ func goFirst() {
 	}
 }
 
+// inMemory returns a folder for routers' disks. On a real disk, other tests' writes can delay a router's restart for many seconds.
+func inMemory(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "wick-lab-")
+	if err != nil {
+		return t.TempDir()
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
 func optionsFor(t *testing.T, w *workload.Workload, wick string) Options {
 	if err := linkWick(); err != nil {
 		t.Fatal(err)
 	}
 	return Options{
-		Workload: w, Out: t.TempDir(), Disks: t.TempDir(), Wick: filepath.Join(programs, wick), Observed: []int{1, 2},
+		Workload: w, Out: t.TempDir(), Disks: inMemory(t), Wick: filepath.Join(programs, wick), Observed: []int{1, 2},
 		LabRouter: []string{filepath.Join(programs, labRouterName)}, Seed: 1, Warmup: time.Minute, Progress: t.Output(),
 	}
 }
