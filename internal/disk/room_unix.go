@@ -30,5 +30,6 @@ func TakesFewFiles(path string) bool {
 
 func takesFewFiles(s *unix.Statfs_t) bool {
 	const least, most = 16, 4096
-	return s.Files > least && int64(s.Ffree) < min(max(int64(s.Files/8), least), most)
+	free := int64(s.Ffree) // which is -1 where they are not counted
+	return s.Files > least && free >= 0 && free < min(max(int64(s.Files/8), least), most)
 }
