@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -14,11 +15,18 @@ import (
 // A phrase is shown and typed on the terminal's second screen, as an editor's text is. That has no scrollback, and is wiped afterwards.
 const (
 	enterSecondScreen = "\x1b[?1049h\x1b[H\x1b[2J"
-	leaveSecondScreen = "\x1b[H\x1b[2J\x1b[?1049l"
+	leaveSecondScreen = "\x1b[H\x1b[?1049l"
 )
 
 func (a *app) hasSecondScreen() bool {
 	return isTerminal(a.in) && isTerminal(a.progress) && os.Getenv("TERM") != "dumb" && takesEscapes(a.progress.(*os.File))
+}
+
+// wipe erases each line by itself. GNU screen has no second screen, and moves one that is erased whole into its scrollback.
+func (a *app) wipe() string {
+	const leastRows = 100 // further ones only erase the last again
+	_, rows, _ := term.GetSize(int(a.progress.(*os.File).Fd()))
+	return "\x1b[H" + strings.Repeat("\x1b[2K\x1b[B", max(rows, leastRows))
 }
 
 // privately holds a dialogue on the second screen, if there is one. A signal ends that with errStopped.
@@ -27,7 +35,7 @@ func privately[T any](ctx context.Context, a *app, dialogue func() (T, error)) (
 	defer stop()
 	if a.hasSecondScreen() {
 		fmt.Fprintln(a.progress, enterSecondScreen)
-		defer fmt.Fprint(a.progress, leaveSecondScreen)
+		defer func() { fmt.Fprint(a.progress, a.wipe()+leaveSecondScreen) }()
 	}
 	var answer T
 	done := make(chan error, 1)

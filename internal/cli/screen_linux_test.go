@@ -71,7 +71,10 @@ func TestNoPhraseStaysInTheTerminal(t *testing.T) {
 		_ = s.cmd.Wait() // there is no router
 		s.await(t, leaveSecondScreen)
 		before, rest, _ := strings.Cut(s.shown, enterSecondScreen)
-		_, after, _ := strings.Cut(rest, leaveSecondScreen)
+		during, after, _ := strings.Cut(rest, leaveSecondScreen)
+		if strings.Contains(during, "\x1b[2J") || strings.Count(during, "\x1b[2K") < 24 {
+			t.Errorf("%q does not erase each line by itself, as GNU screen needs", c.command)
+		}
 		if stays := before + after; len(words) != 16 || strings.Contains(stays, "16. "+words[15]) || strings.Contains(stays, strings.Join(words[:3], " ")) {
 			t.Errorf("%q leaves %q on the screen", c.command, stays)
 		}
