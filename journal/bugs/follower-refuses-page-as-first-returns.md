@@ -27,4 +27,7 @@ If an edit takes over 15 s to copy and its only holder fails in between, those w
 
 **Rarer now.** [Copies take half as long](../quick-copies.md), so fewer edits become firm uncopied. To keep the earlier version until the copy is whole was weighed again: the first holder would then refuse a new film for as long as that takes to copy.
 
+**A third look.** Another model found no way round that choice, and built nothing. A change could become firm only when a reader asks the first holder for it, but readers of a busy site always do.
+The plans `followers` and `upgrade-followers` then passed with seed 9, once each, on routers that waited four and five times as long as they ran.
+
 **Test.** `holders.TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied`, which is expected to fail. The mended part has `holders.TestAReaderOfAnUncopiedEditHearsInTimeThoughTheFirstHolderFails`, `holders.TestFollowersThatTellEachOtherOfALostEditRefuseNoReader`, `holders.TestASmallEditIsCopiedWithoutANewConnection`, `holders.TestAFollowerRelaysAndCopiesThoughEveryPickLeadsBackToItself`, `holders.TestARelayOutlastsTheFirstHolder`, `holders.TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns` and `daemon.TestAHolderThatFallsBehindDuringARequestSendsItsReaderOn`.
