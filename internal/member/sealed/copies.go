@@ -33,8 +33,9 @@ const (
 
 // copyAt is the copy at one friend.
 type copyAt struct {
-	stage stage
-	pages int // how many it has been sent
+	stage   stage
+	pages   int // how many it has been sent
+	longRun int // how many of the last were long
 	// holds has the last of those with each item, counted from 1, and sure the last that the friend has stored.
 	holds, sure map[Item]int
 	mark        Mark       // of the last that it has stored
@@ -68,7 +69,10 @@ func (c Copy) Later(marks Marks) []Item {
 	return slices.DeleteFunc(slices.Clone(c.Items), func(item Item) bool { return !marks.Lacks(c.lastIn[item]) })
 }
 
-func (c *copyAt) add(nonce Nonce, mark Mark, items []Item) {
+func (c *copyAt) add(nonce Nonce, size int, mark Mark, items []Item) {
+	if c.longRun++; size != PageSize {
+		c.longRun = 0
+	}
 	c.pages, c.newest = c.pages+1, nonce
 	for _, item := range items {
 		c.holds[item] = c.pages
@@ -151,7 +155,7 @@ func (c *Copies) read(pages []Page) *copyAt {
 	at.stage, at.found = fetched, Copy{Ceilings: map[uint64]int64{}, lastIn: map[Item]Mark{}}
 	for _, page := range pages {
 		h, items, ok := c.Key.open(page)
-		at.add(page.Nonce(), h.Mark, items)
+		at.add(page.Nonce(), len(page), h.Mark, items)
 		at.answered(page.Nonce(), true)
 		if !ok && c.Former != (Key{}) {
 			h, items, _ = c.Former.open(page)
@@ -253,12 +257,12 @@ func (c *Copies) Refuses(friend Peer) bool { return c.Ready(friend) && c.friends
 
 // Next returns the message with a page for a friend who is Ready. That has the decisions which it is about to lose, and then the items
 // of its share which it lacks or got longest ago: of those first the decisions, by how few friends have them.
-// Its size depends only on how many the friend has had, and on whether there is another friend. An item that fits no page is never sent.
+// Its size depends only on how many the friend has had, and on whether it is or was the only one. An item that fits no page is never sent.
 func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte {
 	at := c.friends[friend]
 	var chosen []Item
 	pageSize := ShortSize
-	if at.pages%c.layout().longEvery == 0 {
+	if at.pages%c.layoutAt(friend).longEvery == 0 {
 		pageSize = PageSize
 	}
 	left, last := pageSize-overhead, Item{}
@@ -267,6 +271,6 @@ func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte
 			chosen, left, last = append(chosen, item), left-size, item
 		}
 	}
-	at.add(random, mark, chosen)
+	at.add(random, pageSize, mark, chosen)
 	return append([]byte{keepKind}, c.Key.seal(pageSize, random, head{mark, uint32(min(c.Ceiling, math.MaxUint32))}, chosen)...)
 }

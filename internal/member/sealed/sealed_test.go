@@ -211,6 +211,7 @@ func TestAnOnlyFriendKeeps300SitesWith480Ports(t *testing.T) {
 	}
 	for n := range 3 * Pages {
 		message := copies.Next(f.peer, Mark{}, items, nonceFrom(random))
+		f.keep(message)
 		copies.Receive(f.peer, ReadPage(message).Receipt(true))
 		if n >= Pages && slices.ContainsFunc(items, func(item Item) bool { return !item.IsNotice() && len(copies.Keepers(item)) == 0 }) {
 			t.Fatalf("after page %d, the friend lacks a decision", n)
@@ -218,6 +219,19 @@ func TestAnOnlyFriendKeeps300SitesWith480Ports(t *testing.T) {
 	}
 	if !copies.Fit([]Peer{f.peer}, items) {
 		t.Error("they are said not to fit")
+	}
+	restarted, both := &Copies{Key: copies.Key}, []Peer{f.peer, {9}}
+	for _, c := range []*Copies{copies, restarted} { // beside a new friend who is never up
+		c.KeepOnly(both)
+		f.meet(t, c)
+		for range Pages + longEvery {
+			message := c.Next(f.peer, Mark{}, items, nonceFrom(random))
+			f.keep(message)
+			c.Receive(f.peer, ReadPage(message).Receipt(true))
+		}
+		if slices.ContainsFunc(items, func(item Item) bool { return !item.IsNotice() && len(c.Keepers(item)) == 0 }) || !c.Fit(both, items) {
+			t.Fatal("a second friend has cost the first some decisions, or its room")
+		}
 	}
 }
 

@@ -21,12 +21,18 @@ const (
 // since pages are seldom quite full.
 type layout struct{ longEvery, room, roomForSmall int }
 
-// layout gives an only friend none but long pages, since nobody can share them. The pages' pace shows anyway that it gets them all.
-func (c *Copies) layout() layout {
-	if c.alone {
-		return layout{1, Pages * longRoom * 13 / 16, Pages * longRoom * 7 / 8}
+var (
+	allLong     = layout{1, Pages * longRoom * 13 / 16, Pages * longRoom * 7 / 8}
+	mostlyShort = layout{longEvery, allRoom * 3 / 4, allRoom * 7 / 8}
+)
+
+// layoutAt gives an only friend none but long pages, since nobody can share them. The pages' pace shows anyway that it gets them all.
+// It goes on getting those beside later friends, or it would lose decisions that no other has.
+func (c *Copies) layoutAt(friend Peer) layout {
+	if at := c.friends[friend]; c.alone || at != nil && at.longRun >= longEvery {
+		return allLong
 	}
-	return layout{longEvery, allRoom * 3 / 4, allRoom * 7 / 8}
+	return mostlyShort
 }
 
 // A need says how much one friend should have an item. The first is the greatest.
@@ -68,7 +74,7 @@ func (c *Copies) needOf(friend Peer, item Item) need {
 
 // shareOf returns the items that a friend is to have, in their order.
 func (c *Copies) shareOf(friend Peer, items []Item) []Item {
-	if sizeOf(items) <= c.layout().roomForSmall {
+	if sizeOf(items) <= c.layoutAt(friend).roomForSmall {
 		return items
 	}
 	needs := map[need][]Item{}
@@ -76,7 +82,7 @@ func (c *Copies) shareOf(friend Peer, items []Item) []Item {
 		n := c.needOf(friend, item)
 		needs[n] = append(needs[n], item)
 	}
-	left, chosen := c.layout().room, map[Item]bool{}
+	left, chosen := c.layoutAt(friend).room, map[Item]bool{}
 	for _, n := range slices.SortedFunc(maps.Keys(needs), cmp.Compare) {
 		var last Item
 		for _, item := range needs[n] {
@@ -94,12 +100,22 @@ func (c *Copies) Fit(friends []Peer, items []Item) bool {
 		return item.IsNotice() || slices.ContainsFunc(c.Keepers(item), func(keeper Peer) bool { return !slices.Contains(friends, keeper) })
 	})
 	large := slices.DeleteFunc(slices.Clone(due), func(item Item) bool { return item.size() <= shortRoom })
-	return len(large) <= len(friends)*Pages/c.layout().longEvery && !slices.ContainsFunc(large, func(item Item) bool { return item.size() > longRoom }) &&
-		sizeOf(due) <= len(friends)*c.layout().room
+	longPages, room := 0, 0
+	for _, friend := range friends {
+		l := c.layoutAt(friend)
+		longPages, room = longPages+Pages/l.longEvery, room+l.room
+	}
+	return len(large) <= longPages && !slices.ContainsFunc(large, func(item Item) bool { return item.size() > longRoom }) &&
+		sizeOf(due) <= room
 }
 
 // PagesFor returns about how many pages some items take.
-func (c *Copies) PagesFor(items []Item) int { return sizeOf(items) / (c.layout().roomForSmall / Pages) }
+func (c *Copies) PagesFor(items []Item) int {
+	if c.alone {
+		return sizeOf(items) / (allLong.roomForSmall / Pages)
+	}
+	return sizeOf(items) / (mostlyShort.roomForSmall / Pages)
+}
 
 func sizeOf(items []Item) (size int) {
 	var last Item
