@@ -114,3 +114,33 @@ The two failures that were the audit's own had been fixed already. Two more of i
 | 66ef1bf8, twice | **Failed** both times: the audit took a link's longer form for another link | **Failed** both times. Once a lone follower did not serve for 50 s, which was not traced, and a page that names its author was refused for 7 s as the first holder returned. Once the audit joined two releases |
 | b5611733, with arbiters | Passed | Passed, with 127 known breaches, 116 of them put down to starvation |
 | f5e3c4bf | Passed | Passed, with no breach |
+
+## After 0.7.0
+
+These runs had five cores, which tests at the lowest priority shared. Each cell has the time that routers waited for a processor, as a multiple of the time that they ran. So none had cores to spare.
+Only the two failed runs on fresh seeds had a breach under a known bug's name.
+
+| Plan | First seed | Second |
+| --- | --- | --- |
+| `crowds` | 748799628: passed, 1.1 | 619655697: passed, 1.4 |
+| `full` | 572132088: **failed**, 11.5 | Not run |
+| `histories` | 4366612: passed, 1.3 | 680650553: passed, 2.8 |
+| `inboxes` | 499512528: passed, 1.0 | 954369445: passed, 1.6 |
+| `merges` | 1040202138: **failed**, 2.5 | 35143274: passed, 1.4 |
+| `old-disks` | 643808574: passed, 2.4 | 683644956: passed, 1.8 |
+| `seizure` | 498928733: passed, 2.0 | 703606164: passed, 1.5 |
+
+`merges` showed [a new bug](bugs/edit-after-a-full-disk-is-refused.md).
+
+`full` needs six free cores, and collapsed on these. It had 2,217 late or failed requests of 6,565, of which 292 were not put down to [starvation](bugs/starved-routers-refuse-and-reset.md), and those were not traced singly.
+Another 33 with a stranger's link failed too soon. The eight that were printed ended after 12 to 25 s, most with word of an overload. One connection was reset only 70 s after its link was revoked, but its last byte had come before that command ended. No check of bytes or claims failed.
+
+### The upgrade from 0.7.0
+
+| Form of the plans, with seed 9 | `upgrade-followers` | `upgrade-first` |
+| --- | --- | --- |
+| With links between the releases counted as cut, as for 0.6.0 | **Failed**, 9.7 | Stopped before its end |
+| With no link counted as cut | Passed 4 of 4, 1.3 to 2.1 | Passed 3 of 3, 0.6 to 0.9 |
+
+The first form is wrong for releases that talk. Its 43 old versions were under 4 s old where printed, from a time in which the record cut the follower off. Its ten refusals were of the file of 3 MiB where printed, on starved routers, and were not traced.
+That starvation was our own: a job in a session of its own gets a share of the processors whatever its priority. `followers` with seed 9 passed once without [the excuses that have gone](bugs/audit-excuses.md).

@@ -51,3 +51,18 @@ The stored seed of `TestFailureOnThePath/herald_falls_silent` failed alike in tw
 
 Since sets of pointers have had an order, 14 plays ended alike in four environments each, among them ten that had differed. All tests were not compared again.
 Tests with real processes have no seed, and nor has the README's `go test -short`.
+
+## A second search
+
+Each test ran with fresh seeds on three commits in turn, and the more often the less it cost. A play is one test or subtest with one seed.
+
+| Package | Tests with a seed | Plays | Seeds of the median test | Tests with ten or more | Fewest | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e2e` | 270 | 5,129 | 14 | 222 | 1 | 0 |
+| `holders` | 225 | 4,566 | 18 | 219 | 5 | 1 |
+| `daemon` | 47 | 882 | 17 | 47 | 13 | 0 |
+
+So most tests still lack 20 seeds. One round of `e2e` takes 900 s of a core, and `TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt` alone takes 200. Two thirds of the plays were on the first commit, 585d2b71.
+The 35 tests that had changed since that one had 8 to 20 seeds each on the last, e4f4cac1.
+
+The failure was [a test that raced](bugs/returning-followers-test-races-a-signpost.md). It failed more often than not, yet its stored seed passed, and so did its first fresh one. A new or changed test needs its 20 seeds before it is merged.
