@@ -281,6 +281,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [A review of the checks that changed after 0.6.0](checks-reviewed.md) | A record of 0.7 |
 | [An independent check of 0.7](check-of-0.7.md) | A record of 0.7 |
 | [A second check of 0.7](second-check-of-0.7.md) | A record of 0.7 |
+| [Three independent tests of the fixes since 0.7.0](check-after-0.7.md) | A record |
 | [Beside Tor](beside-tor.md) | In use |
 | [An independent test of the one round trip](round-trip-lesser-finds.md) | Partly gone: the day keys that it tests |
 | [Lesser finds in the writer's features](writers-features-lesser-finds.md) | In use |
