@@ -29,7 +29,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | open | availability | 3 |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | open | checks | 3 |
 | [every-event-test-is-unsteady](bugs/every-event-test-is-unsteady.md) | not shown | checks | 2 |
-| [seeded-tests-tip](bugs/seeded-tests-tip.md) | not shown | checks | 2 |
 | [whole-failed-once](bugs/whole-failed-once.md) | not shown | checks | 2 |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | not shown | checks | 3 |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | not shown | checks | 3 |
@@ -64,6 +63,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [erasure-takes-an-earlier-names-text](bugs/erasure-takes-an-earlier-names-text.md) | open | lost data | 2 |
 | [bins-stay-readable](bugs/bins-stay-readable.md) | open | exposure | 3 |
 | [regained-erasure-after-many-changes](bugs/regained-erasure-after-many-changes.md) | open | exposure | 3 |
 | [full-follower-waits-for-consent](bugs/full-follower-waits-for-consent.md) | open | availability | 3 |
@@ -109,6 +109,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [erasure-misses-a-folders-former-copy](bugs/erasure-misses-a-folders-former-copy.md) | fixed | exposure | 2 |
 | [erasure-misses-an-edit-before-a-move](bugs/erasure-misses-an-edit-before-a-move.md) | fixed | exposure | 2 |
 | [erasure-misses-an-heirs-other-bin](bugs/erasure-misses-an-heirs-other-bin.md) | fixed | exposure | 2 |
+| [erasure-misses-the-former-copy](bugs/erasure-misses-the-former-copy.md) | fixed | exposure | 2 |
 | [erasure-reaches-one-port-of-a-folder](bugs/erasure-reaches-one-port-of-a-folder.md) | fixed | exposure | 2 |
 | [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | fixed | exposure | 2 |
 | [forgetting-a-site-drops-its-erasure](bugs/forgetting-a-site-drops-its-erasure.md) | fixed | exposure | 2 |
@@ -118,6 +119,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | fixed | exposure | 2 |
 | [old-first-router-drops-an-undelivered-erasure](bugs/old-first-router-drops-an-undelivered-erasure.md) | fixed | exposure | 2 |
 | [one-members-cancel-stops-all-erasures](bugs/one-members-cancel-stops-all-erasures.md) | fixed | exposure | 2 |
+| [publishing-a-parent-gives-out-a-mirror](bugs/publishing-a-parent-gives-out-a-mirror.md) | fixed | exposure | 2 |
 | [regained-erasure-spares-some-versions](bugs/regained-erasure-spares-some-versions.md) | fixed | exposure | 2 |
 | [rekey-drops-an-undelivered-erasure](bugs/rekey-drops-an-undelivered-erasure.md) | fixed | exposure | 2 |
 | [repeated-erasure-misses-a-moved-folder](bugs/repeated-erasure-misses-a-moved-folder.md) | fixed | exposure | 2 |
@@ -228,6 +230,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [page-shows-blacked-out-words](bugs/page-shows-blacked-out-words.md) | fixed | exposure | 1 |
 | [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | fixed | exposure | 2 |
 | [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | fixed | exposure | 2 |
+| [page-uncovers-overtyped-words](bugs/page-uncovers-overtyped-words.md) | fixed | exposure | 2 |
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | fixed | exposure | 3 |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | fixed | exposure | 3 |
 | [manuscript-folder-names-its-author](bugs/manuscript-folder-names-its-author.md) | fixed | exposure | 3 |
@@ -446,6 +449,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [waits-for-a-lost-edit-add-up](bugs/waits-for-a-lost-edit-add-up.md) | fixed | availability | 3 |
 | [followers-plans-fail-ci](bugs/followers-plans-fail-ci.md) | fixed | checks | 1 |
 | [many-followers-untried](bugs/many-followers-untried.md) | fixed | checks | 2 |
+| [returning-followers-test-races-a-signpost](bugs/returning-followers-test-races-a-signpost.md) | fixed | checks | 2 |
 | [test-judges-the-moment-of-vouching](bugs/test-judges-the-moment-of-vouching.md) | fixed | checks | 3 |
 | [follower-43s-stale](bugs/follower-43s-stale.md) | closed | wrong answer | 2 |
 
@@ -459,6 +463,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [memory-snapshot-with-its-clock](bugs/memory-snapshot-with-its-clock.md) | open | wrong answer | 3 |
 | [rival-rekeys-both-lose](bugs/rival-rekeys-both-lose.md) | open | availability | 3 |
 | [slow-witnesses-fail-a-rekey](bugs/slow-witnesses-fail-a-rekey.md) | open | availability | 3 |
+| [stopped-rival-unlists-a-site](bugs/stopped-rival-unlists-a-site.md) | open | availability | 3 |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | limit | exposure | 2 |
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | limit | wrong answer | 3 |
 | [earlier-sealed-versions-need-the-key](bugs/earlier-sealed-versions-need-the-key.md) | not shown | exposure | 3 |
@@ -597,6 +602,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unlisting-again-changes-tags](bugs/unlisting-again-changes-tags.md) | fixed | availability | 2 |
 | [upgraded-keys-of-two-phrases-make-no-site](bugs/upgraded-keys-of-two-phrases-make-no-site.md) | fixed | availability | 2 |
 | [dark-notices-hold-up-a-revocation](bugs/dark-notices-hold-up-a-revocation.md) | fixed | availability | 3 |
+| [inode-count-of-minus-one-fills-the-disk](bugs/inode-count-of-minus-one-fills-the-disk.md) | fixed | availability | 3 |
 | [phrase-misses-a-random-link](bugs/phrase-misses-a-random-link.md) | fixed | availability | 3 |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | fixed | availability | 3 |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | fixed | availability | 3 |
@@ -942,7 +948,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [get-arrives-twice](bugs/get-arrives-twice.md) | open | wrong answer | 3 |
 | [restarted-herald-closes-a-port](bugs/restarted-herald-closes-a-port.md) | open | wrong answer | 3 |
 | [unnoticed-pause-stretches-a-lease](bugs/unnoticed-pause-stretches-a-lease.md) | open | wrong answer | 3 |
-| [wrong-pass-hangs](bugs/wrong-pass-hangs.md) | open | crash or hang | 3 |
 | [big-owner-fails-pages](bugs/big-owner-fails-pages.md) | open | availability | 1 |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | open | availability | 2 |
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | open | availability | 2 |
@@ -1014,6 +1019,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | fixed | wrong answer | 2 |
 | [replaced-router-gives-out-a-dead-link](bugs/replaced-router-gives-out-a-dead-link.md) | fixed | wrong answer | 2 |
 | [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | fixed | wrong answer | 2 |
+| [third-pause-starts-no-catch-up](bugs/third-pause-starts-no-catch-up.md) | fixed | wrong answer | 2 |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | fixed | wrong answer | 2 |
 | [arbiter-on-an-old-disk-votes](bugs/arbiter-on-an-old-disk-votes.md) | fixed | wrong answer | 3 |
 | [empty-neighbours-end-catching-up](bugs/empty-neighbours-end-catching-up.md) | fixed | wrong answer | 3 |
@@ -1031,6 +1037,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [newcomer-gets-neither-page-nor-refusal](bugs/newcomer-gets-neither-page-nor-refusal.md) | fixed | crash or hang | 2 |
 | [restarted-program-is-never-asked-again](bugs/restarted-program-is-never-asked-again.md) | fixed | crash or hang | 2 |
 | [steady-downloads-are-reset](bugs/steady-downloads-are-reset.md) | fixed | crash or hang | 2 |
+| [wrong-pass-hangs](bugs/wrong-pass-hangs.md) | fixed | crash or hang | 3 |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | fixed | availability | 1 |
 | [crowd-and-kill-take-50s](bugs/crowd-and-kill-take-50s.md) | fixed | availability | 1 |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | fixed | availability | 1 |
@@ -1140,6 +1147,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [set-back-clock-delays-a-moved-friend](bugs/set-back-clock-delays-a-moved-friend.md) | open | availability | 3 |
 | [slowest-lines-keep-a-queue](bugs/slowest-lines-keep-a-queue.md) | open | availability | 3 |
 | [stalls-leave-a-standing-queue](bugs/stalls-leave-a-standing-queue.md) | open | availability | 3 |
+| [seeded-tests-tip](bugs/seeded-tests-tip.md) | open | checks | 3 |
 | [shaped-line-is-never-left](bugs/shaped-line-is-never-left.md) | not shown | availability | 2 |
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | not shown | availability | 3 |
 | [new-friend-keeps-the-only-copy](bugs/new-friend-keeps-the-only-copy.md) | fixed | lost data | 2 |
@@ -1163,6 +1171,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [last-entry-is-kept-while-it-ails](bugs/last-entry-is-kept-while-it-ails.md) | fixed | availability | 3 |
 | [one-tunnel-crowds-out-others](bugs/one-tunnel-crowds-out-others.md) | fixed | availability | 3 |
 | [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | fixed | availability | 3 |
+| [shallow-line-is-half-used](bugs/shallow-line-is-half-used.md) | fixed | availability | 3 |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | fixed | availability | 3 |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | fixed | availability | 3 |
 
@@ -1237,6 +1246,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | fixed | exposure | 3 |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | fixed | exposure | 3 |
 | [old-disk-keeps-slot-keys-again](bugs/old-disk-keeps-slot-keys-again.md) | fixed | exposure | 3 |
+| [phrase-stays-in-gnu-screen](bugs/phrase-stays-in-gnu-screen.md) | fixed | exposure | 3 |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | fixed | exposure | 3 |
 | [answers-while-alone](bugs/answers-while-alone.md) | fixed | wrong answer | 1 |
 | [join-before-publish-swaps-histories](bugs/join-before-publish-swaps-histories.md) | fixed | wrong answer | 1 |
@@ -1322,6 +1332,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [undercutting-observers-name-more](bugs/undercutting-observers-name-more.md) | open | exposure | 3 |
 | [undo-beside-an-old-directory-is-unseen](bugs/undo-beside-an-old-directory-is-unseen.md) | open | wrong answer | 2 |
 | [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | open | availability | 3 |
+| [plans-outside-ci](bugs/plans-outside-ci.md) | open | checks | 3 |
 | [insist-local-is-the-only-way](bugs/insist-local-is-the-only-way.md) | not shown | exposure | 2 |
 | [tolls-may-name-more](bugs/tolls-may-name-more.md) | not shown | exposure | 3 |
 | [ailments-together](bugs/ailments-together.md) | not shown | availability | 2 |
@@ -1330,7 +1341,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [large-directory-is-slow](bugs/large-directory-is-slow.md) | not shown | availability | 3 |
 | [update-storm-at-30000](bugs/update-storm-at-30000.md) | not shown | availability | 3 |
 | [withdrawn-notices-pile-up](bugs/withdrawn-notices-pile-up.md) | not shown | availability | 3 |
-| [plans-outside-ci](bugs/plans-outside-ci.md) | not shown | checks | 2 |
 | [new-signs-unmeasured](bugs/new-signs-unmeasured.md) | not shown | checks | 3 |
 | [other-systems-untried](bugs/other-systems-untried.md) | not shown | checks | 3 |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | fixed | exposure | 2 |
@@ -1338,6 +1348,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [rejoining-misdates-deletions](bugs/rejoining-misdates-deletions.md) | fixed | wrong answer | 1 |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | fixed | wrong answer | 1 |
 | [corrected-document-becomes-a-second-page](bugs/corrected-document-becomes-a-second-page.md) | fixed | wrong answer | 2 |
+| [second-rollback-passes-for-a-restart](bugs/second-rollback-passes-for-a-restart.md) | fixed | wrong answer | 2 |
 | [lone-site-is-told-to-fetch-from-nobody](bugs/lone-site-is-told-to-fetch-from-nobody.md) | fixed | wrong answer | 3 |
 | [release-fetch-passes-the-monthly-cap](bugs/release-fetch-passes-the-monthly-cap.md) | fixed | wrong answer | 3 |
 | [remedy-for-a-dark-site-hangs](bugs/remedy-for-a-dark-site-hangs.md) | fixed | crash or hang | 2 |
