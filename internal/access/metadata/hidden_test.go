@@ -56,6 +56,18 @@ func TestWhatAPrintedPDFShowsIsFound(t *testing.T) {
 	}
 }
 
+func TestANameIsFoundAmongTeXsAccents(t *testing.T) {
+	for name, drawn := range map[string]string{
+		"Jiří Dvořák": "Jiˇr´ı Dvoˇr´ak", "Ivo Šír": "Ivo ˇ S´ır", "Ivo Ťok": "Ivo ˇ Tok", "Jan Kráľ": "Jan Kr´a ˇ l", "Ștefan Țara": "S , tefan T , ara", "Lê Hạnh": "Lˆe Ha . nh",
+	} {
+		asMember(t, name)
+		s := &search{left: budget}
+		if s.shown("Poems by " + drawn + " in winter."); s.Traces == (Traces{}) {
+			t.Errorf("%s is not found", name)
+		}
+	}
+}
+
 func TestAPDFsOwnPropertiesAndAddressesAreRead(t *testing.T) {
 	whole := filesIn(t, "testdata/printed.tar.gz", 18)["clean/essay-chromium.pdf"]
 	start := strings.Index(whole, "/Creator (")

@@ -22,7 +22,7 @@ import (
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 11
+const Edition = 12
 
 const (
 	// reach bounds what is read of a file's start and of its end, in the kinds whose metadata lies at one end.

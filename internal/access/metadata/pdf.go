@@ -25,6 +25,8 @@ var (
 	// pdfProperty is one that names a program or a standard.
 	pdfProperty = lazily(`(?i)\A(?:Producer|CreationDate|ModDate|Trapped|PTEX\.Fullbanner|GTS_PDFX\w*|AAPL:Keywords|PXCViewerInfo)\z`)
 	pdfLength   = lazily(`/Length\s+(\d+)\s*[/>]`)
+	// pdfAccent is one that TeX draws as a shape of its own, with the spaces around it. A dot or a comma may lie below a letter.
+	pdfAccent = lazily(`( *)[*^~\x60¨¯´¸\x{2c6}-\x{2dd}\x{300}-\x{36f}\x{fffd}]+( *)| [.,] `)
 )
 
 // pdf reads all of it, since a comment or a photograph may lie anywhere.
@@ -108,6 +110,10 @@ func pdfEnds(content *io.SectionReader) (ends []int64, hasStreams bool) {
 
 // shown searches text in which a space may stand within a word, and whose scripts all run from left to right.
 func (s *search) shown(text string) {
+	if len(MemberNames()) > 0 && pdfAccent().MatchString(text) { // the pen's moves around an accent may be within a word, or between two
+		s.memberInText(norm.NFKC.String(pdfAccent().ReplaceAllString(text, "")))
+		s.memberInText(norm.NFKC.String(pdfAccent().ReplaceAllString(text, "$1$2")))
+	}
 	text = norm.NFKC.String(text) // which parts ligatures
 	s.links([]byte(text))
 	s.foldedLinks([]byte(text))

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/types"
 )
@@ -23,6 +25,8 @@ type pen struct {
 	saved     []*font
 	page      strings.Builder
 	unknown   []string // the different shapes that are unknown, since the last that was known
+	last      string   // the letters of the shape before, if the next one touches it and is in the same font
+	spans     spans
 }
 
 // draw reads a program that may be cut into several streams. A form has the fonts of what draws it, unless it has its own.
@@ -44,6 +48,9 @@ func (d *document) draw(streams []types.StreamDict, resources types.Dict, inheri
 	p := &pen{document: d, resources: resources, font: inherited}
 	forms := p.run(program)
 	d.Page(p.page.String())
+	for _, text := range p.spans.readings() {
+		d.Page(text)
+	}
 	for _, form := range forms {
 		d.draw([]types.StreamDict{form.StreamDict}, resources, form.font, depth+1)
 	}
@@ -59,6 +66,7 @@ type drawnForm struct {
 func (p *pen) run(program []byte) (forms []drawnForm) {
 	var lastName []byte
 	var operands []token
+	var actual types.Object // the text that follows the name ActualText among the operands
 	seen := map[string]bool{}
 	for t := range tokensOf(program) {
 		switch t.kind {
@@ -69,9 +77,23 @@ func (p *pen) run(program []byte) (forms []drawnForm) {
 				p.fail(ErrTooLarge)
 				return nil
 			}
-			operands = append(operands, t)
+			if operands = append(operands, t); t.kind == text && actual == nil && string(lastName) == "ActualText" {
+				actual = types.NewHexLiteral(t.value)
+			}
 		case operator:
+			p.spans.follow(string(t.value), operands)
 			switch string(t.value) {
+			case "BMC", "BDC":
+				if actual == nil {
+					actual = p.resolve(p.dict(p.resource("Properties", lastName))["ActualText"])
+				}
+				letters := textOf(actual)
+				if p.spans.begin(letters); !p.spend(len(letters)) || p.spans.text.Len() > largestStream {
+					p.fail(ErrTooLarge)
+					return nil
+				}
+			case "EMC":
+				p.spans.end()
 			case "Tj", "TJ":
 				p.show(operands)
 			case "'", `"`:
@@ -80,7 +102,7 @@ func (p *pen) run(program []byte) (forms []drawnForm) {
 			case "Td", "TD", "Tm", "T*", "ET":
 				p.move()
 			case "Tf":
-				p.font = p.fontOf(p.resource("Font", lastName))
+				p.font, p.last = p.fontOf(p.resource("Font", lastName)), ""
 			case "q":
 				p.saved = append(p.saved[:min(len(p.saved), mostObjects)], p.font)
 			case "Q":
@@ -92,7 +114,7 @@ func (p *pen) run(program []byte) (forms []drawnForm) {
 					forms, seen[string(lastName)] = append(forms, drawnForm{form, p.font}), true
 				}
 			}
-			operands = operands[:0]
+			operands, actual = operands[:0], nil
 		case bracket:
 		}
 	}
@@ -104,7 +126,11 @@ func (p *pen) resource(kind string, spelt []byte) types.Object {
 	return p.dict(p.resources[kind])[name]
 }
 
-func (p *pen) move() { p.page.WriteByte(' ') }
+func (p *pen) move() {
+	p.page.WriteByte(' ')
+	p.spans.move()
+	p.last = ""
+}
 
 func (p *pen) show(operands []token) {
 	for _, operand := range operands {
@@ -126,7 +152,17 @@ func (p *pen) show(operands []token) {
 
 func (p *pen) write(code, letters string) {
 	p.spend(len(letters))
-	if p.page.WriteString(letters); letters != unknown {
+	p.page.WriteString(letters)
+	if p.spans.write(letters) {
+		p.unknown, p.last = p.unknown[:0], ""
+		return
+	}
+	first, _ := utf8.DecodeRuneInString(letters)
+	before, _ := utf8.DecodeLastRuneInString(p.last)
+	if isMisleading(first) || letters == unknown && unicode.IsLetter(before) || p.last == unknown && unicode.IsLetter(first) {
+		p.fail(ErrNoWords) // one letter is enough to hide a name
+	}
+	if p.last = letters; letters != unknown {
 		p.unknown = p.unknown[:0]
 	} else if len(p.unknown) < shortestWord && !slices.Contains(p.unknown, code) {
 		if p.unknown = append(p.unknown, code); len(p.unknown) == shortestWord {

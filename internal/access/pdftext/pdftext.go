@@ -5,6 +5,7 @@ package pdftext
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 	// mostInObjects bounds the bytes of objects, both packed and plain, which stay in memory and take many times their size there.
 	mostInObjects = 16 << 20
 	mostObjects   = 500_000
+	// mostSteps bounds the parser, which takes two for each value and one for each key. A step may leave about 70 bytes in memory.
+	mostSteps = 2_000_000
 	// objectWork is what looking at an object counts for.
 	objectWork = 16
 	deepest    = 64
@@ -79,8 +82,23 @@ func outsideStreams(file io.Reader) (count int) {
 	}
 }
 
+// steps is a context that ends when it has been asked too often. The parser asks it at each value, and has no other limit on their number.
+type steps struct {
+	context.Context
+	left int
+}
+
+func (s *steps) Err() error {
+	if s.left == 0 {
+		return ErrTooLarge
+	}
+	s.left--
+	return nil
+}
+
 type document struct {
 	Reader
+	steps *steps
 	table *model.XRefTable
 	fonts map[types.Integer]*font // by the numbers of their objects
 	drawn map[int64]bool          // by the offsets of the streams, which versions share
@@ -116,8 +134,9 @@ func (d *document) readVersion(file *io.SectionReader) {
 	limits := &settings.Limits
 	limits.MaxObjectBytes, limits.MaxStreamBytes, limits.MaxDecodeBytes = largestStream/4, file.Size(), largestStream
 	limits.MaxObjectCount, limits.MaxXRefEntries, limits.MaxObjectStreamCount, limits.MaxRecursionDepth = mostObjects, mostObjects, mostObjects, deepest
-	parsed, err := pdfcpu.Read(context.Background(), file, settings)
-	if err != nil {
+	d.steps = &steps{context.Background(), mostSteps}
+	parsed, err := pdfcpu.Read(d.steps, file, settings)
+	if err = cmp.Or(d.steps.Err(), err); err != nil { // the parser passes over some errors
 		d.fail(err)
 		return
 	}
@@ -148,6 +167,7 @@ func (d *document) readVersion(file *io.SectionReader) {
 	}
 }
 
+// fitsPackedObjects parses the packed objects, which the table would otherwise do later and without a limit.
 func (d *document) fitsPackedObjects(numbers []int) bool {
 	total := 0
 	for _, number := range numbers {
@@ -158,6 +178,16 @@ func (d *document) fitsPackedObjects(numbers []int) bool {
 		}
 		if d.err != nil {
 			return false
+		}
+	}
+	for _, number := range numbers {
+		entry := d.table.Table[number]
+		if packed, ok := entry.Object.(types.LazyObjectStreamObject); ok {
+			object, err := packed.DecodedObject(d.steps)
+			if d.fail(err); err != nil {
+				return false
+			}
+			entry.Object = object
 		}
 	}
 	return true

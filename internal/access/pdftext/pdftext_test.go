@@ -46,6 +46,14 @@ func pdfOf(font, program string, further ...string) string {
 	return saved("%PDF-1.4\n", "", onePage(font, packed("", program), further...)...)
 }
 
+// packedObject returns a file whose third object lies in a stream of objects.
+func packedObject(object string) string {
+	file := "%PDF-1.5\n1 0 obj\n<</Type/Catalog>>\nendobj\n"
+	table := string([]byte{0, 0, 0, 0, 1, 0, 9, 0, 1, 0, byte(len(file)), 0, 2, 0, 2, 0})
+	file += "2 0 obj\n" + packed("/Type/ObjStm/N 1/First 4", "3 0 "+object) + "\nendobj\n"
+	return fmt.Sprintf("%s4 0 obj\n%s\nendobj\nstartxref\n%d\n%%%%EOF\n", file, stream("/Type/XRef/Root 1 0 R/Size 4/W[1 2 1]", table), len(file))
+}
+
 func read(file string, ends ...int64) (string, error) {
 	var all []string
 	err := Reader{
@@ -70,8 +78,10 @@ var readable = map[string]string{
 	"fine":           pdfOf("/Subtype/Type3/Encoding<</Differences[12/a12 101/a101]>>", `/F 9 Tf (\014ne) Tj`),
 	"山bcfiz": pdfOf(mappedFont, "/F 9 Tf <00010003000400050006> Tj",
 		stream("", "1 beginbfchar <0001> <5C71> endbfchar 2 beginbfrange <0002> <0004> <0061> <0005> <0006> [<00660069> <007A>] endbfrange")),
-	"山田":                             pdfOf("/Subtype/Type0/Encoding/90ms-RKSJ-H", "/F 9 Tf <8E529363> Tj"),
-	"page form":                      pdfOf(plainFont, "/F 9 Tf q /None 9 Tf Q (page) Tj /X Do", stream("/Subtype/Form", "(form) Tj /X Do")),
+	"山田":         pdfOf("/Subtype/Type0/Encoding/90ms-RKSJ-H", "/F 9 Tf <8E529363> Tj"),
+	"page form":  pdfOf(plainFont, "/F 9 Tf q /None 9 Tf Q (page) Tj /X Do", stream("/Subtype/Form", "(form) Tj /X Do")),
+	"A=a(false)": packedObject("<</A(a)>>"),
+	"by \ufffd\ufffd c d by मि c d by मिc d": pdfOf(plainFont, "/F 9 Tf (by ) Tj /Span<</ActualText<FEFF092E093F>>> BDC /P BMC <01> Tj EMC <02> Tj EMC 5 0 Td (c) Tj 0 -9 Td (d) Tj"),
 	"left over":                      pdfOf(plainFont, "/F 9 Tf (left) Tj", "null", stream("/Subtype/Form/Resources<</Font<</G<<"+plainFont+">>>>>>", "/G 9 Tf (over) Tj")),
 	"\ufffd\ufffd\ufffd\ufffd\ufffd": pdfOf("/Subtype/Type0/Encoding/Identity-H", "/F 9 Tf <00010001000100010001> Tj"),
 	"Company=Quill(true) Title=Ä(true) URI=a(false)": saved("%PDF-1.4\n", "/Info 5 0 R",
@@ -101,17 +111,23 @@ func TestWhatCannotBeReadIsAnError(t *testing.T) {
 		file string
 		want error
 	}{
-		"a font without letters": {pdfOf("/Subtype/Type0/Encoding/Identity-H", "/F 9 Tf <0001000200030004> Tj"), ErrNoWords},
-		"numbered shapes":        {pdfOf("/Subtype/Type3/Encoding<</Differences[97/g1/g2/g3/g4]>>", "/F 9 Tf (abcd) Tj"), ErrNoWords},
-		"a bare TrueType font":   {pdfOf("/Subtype/TrueType/FontDescriptor<</FontFile2 5 0 R>>", "/F 9 Tf (abcd) Tj", stream("", "a")), ErrNoWords},
-		"no font":                {pdfOf(plainFont, "(abcd) Tj"), ErrNoWords},
-		"an endless range":       {pdfOf(mappedFont, "/F 9 Tf", stream("", "beginbfrange <00000000> <FFFFFFFF> <0061> endbfrange")), ErrTooLarge},
-		"endless codes":          {pdfOf(mappedFont, "/F 9 Tf", stream("", "beginbfrange <"+strings.Repeat("00", 999)+"> <FF> <0061> endbfrange")), ErrTooLarge},
-		"a flood of objects":     {pdfOf(plainFont, "", slices.Repeat([]string{"[" + strings.Repeat("[]", 1<<20) + "]"}, 9)...), ErrTooLarge},
-		"a page that swells":     {pdfOf(plainFont, strings.Repeat(" ", largestStream+1)), nil},
-		"an unknown packing":     {saved("%PDF-1.4\n", "", onePage(plainFont, stream("/Filter/Other", "a"))...), nil},
-		"half a file":            {strings.Split(whole, "endstream")[0], nil},
-		"too many objects":       {strings.Replace(whole, "xref\n0 5", "xref\n2000000000 5", 1), nil},
+		"a font without letters":   {pdfOf("/Subtype/Type0/Encoding/Identity-H", "/F 9 Tf <0001000200030004> Tj"), ErrNoWords},
+		"numbered shapes":          {pdfOf("/Subtype/Type3/Encoding<</Differences[97/g1/g2/g3/g4]>>", "/F 9 Tf (abcd) Tj"), ErrNoWords},
+		"a bare TrueType font":     {pdfOf("/Subtype/TrueType/FontDescriptor<</FontFile2 5 0 R>>", "/F 9 Tf (abcd) Tj", stream("", "a")), ErrNoWords},
+		"one unknown letter":       {pdfOf("/Subtype/Type3/Encoding<</Differences[255/a255]>>", `/F 9 Tf (Wei\377) Tj`), ErrNoWords},
+		"an unknown capital":       {pdfOf("/Subtype/Type3/Encoding<</Differences[138/a138]>>", `/F 9 Tf [(\212)9(ukasz)] TJ`), ErrNoWords},
+		"a vowel out of order":     {pdfOf(mappedFont, "/F 9 Tf <00010002> Tj", stream("", "beginbfchar <0001> <093F> <0002> <092E> endbfchar")), ErrNoWords},
+		"a radical":                {pdfOf(mappedFont, "/F 9 Tf <0001> Tj", stream("", "beginbfchar <0001> <2EE2> endbfchar")), ErrNoWords},
+		"a flood of values":        {pdfOf(plainFont, "", slices.Repeat([]string{"[" + strings.Repeat("<<>>", 600_000) + "]"}, 2)...), ErrTooLarge},
+		"a flood of packed values": {packedObject("[" + strings.Repeat("<<>>", 1_200_000) + "]"), ErrTooLarge},
+		"no font":                  {pdfOf(plainFont, "(abcd) Tj"), ErrNoWords},
+		"an endless range":         {pdfOf(mappedFont, "/F 9 Tf", stream("", "beginbfrange <00000000> <FFFFFFFF> <0061> endbfrange")), ErrTooLarge},
+		"endless codes":            {pdfOf(mappedFont, "/F 9 Tf", stream("", "beginbfrange <"+strings.Repeat("00", 999)+"> <FF> <0061> endbfrange")), ErrTooLarge},
+		"a flood of objects":       {pdfOf(plainFont, "", slices.Repeat([]string{"[" + strings.Repeat("[]", 1<<20) + "]"}, 9)...), ErrTooLarge},
+		"a page that swells":       {pdfOf(plainFont, strings.Repeat(" ", largestStream+1)), nil},
+		"an unknown packing":       {saved("%PDF-1.4\n", "", onePage(plainFont, stream("/Filter/Other", "a"))...), nil},
+		"half a file":              {strings.Split(whole, "endstream")[0], nil},
+		"too many objects":         {strings.Replace(whole, "xref\n0 5", "xref\n2000000000 5", 1), nil},
 	} {
 		if _, err := read(c.file); err == nil || c.want != nil && !errors.Is(err, c.want) {
 			t.Errorf("%s gives %v", name, err)

@@ -22,7 +22,7 @@ var (
 	digits = strings.Fields("zero one two three four five six seven eight nine")
 	greek  = strings.Fields("alpha beta gamma delta epsilon zeta eta theta iota kappa lambda mu nu xi omicron pi rho sigma1 sigma tau upsilon phi chi psi omega")
 	others = map[string]string{
-		"space": " ", "hyphen": "-", "period": ".", "comma": ",", "slash": "/", "colon": ":", "quoteright": "'", "underscore": "_",
+		"space": " ", "hyphen": "-", "period": ".", "comma": ",", "slash": "/", "colon": ":", "quoteright": "'", "underscore": "_", "at": "@",
 		"germandbls": "ß", "dotlessi": "i", "dotlessj": "j", "eth": "ð", "Eth": "Ð", "thorn": "þ", "Thorn": "Þ",
 	}
 	// cyrillic is in the order of the names from afii10017 on, and again from afii10065 on.
