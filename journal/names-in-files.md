@@ -48,7 +48,7 @@ The first patterns for markup ran over every text that had "= " in it, which dou
 | seehuhn.de/go/pdf, and a library of shapes' names | Could not be fetched | Not tried |
 | **pdfcpu for objects and streams, and wick's own code for pages and fonts** | 313 real PDFs in 19 s | Built. It has limits for each table and stream. wick adds one for all work, in bytes and not in time, so a slow machine gives the same verdict |
 
-Files that were built to swell took up to 20 s before they were refused or read, and up to 145 MB, except that 16 MB of empty lists took 510 MB. A file that hides such objects behind the word "stream" could take more.
+Files that were built to swell took up to 20 s before they were refused or read, and up to 145 MB, except that 16 MB of empty lists took 510 MB until [the parser was bounded too](bugs/small-pdf-fills-the-router.md).
 
 Those PDFs are TeX Live's and Debian's manuals, among them Japanese, Chinese and Russian ones, and py-pdf's samples. Of 100,825 words that Poppler's `pdftotext` found in their first 12 pages, 252 were missed.
 Those that were looked at are TeX's angle brackets read as letters, black letter, and ligatures. Three files could not be read: one is encrypted, one damaged, and one is a table of fonts.

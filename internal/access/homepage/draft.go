@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/access/manuscript"
 	"lanternwick.org/wick/internal/access/markdown"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -208,11 +209,11 @@ func sendPage(ctx context.Context, m Member, c Command, form url.Values) Result 
 	if err != nil {
 		return Result{Err: err}
 	}
-	folder, err := os.MkdirTemp(m.Dir.Path(""), "sending-")
+	folder, end, err := outbox.Stage(m.Dir.Path(""))
 	if err != nil {
 		return Result{Err: err}
 	}
-	defer func() { _ = os.RemoveAll(folder) }() // what stays is in the router's private directory
+	defer end()
 	path := filepath.Join(folder, page.Name)
 	if err := writeNew(path, bytes.NewReader(page.Text)); err != nil {
 		return Result{Err: err}

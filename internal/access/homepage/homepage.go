@@ -17,6 +17,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/news"
+	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -68,6 +69,7 @@ type Page struct {
 
 // New returns the page whose path is /secret/.
 func New(member Member, secret string) *Page {
+	outbox.SweepStaged(member.Dir.Path(""))
 	p := &Page{member: member, top: "/" + secret + "/", token: rand.Text(), presses: map[string]*press{}}
 	p.templates = template.Must(template.New("").Funcs(p.functions()).ParseFS(files, "*.html"))
 	return p

@@ -8,11 +8,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"path/filepath"
 
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/access/outbox"
 )
 
 // "wick browse" shows the form of upload.html in the place of an inbox's own. Its file comes only as far as this machine,
@@ -44,11 +44,11 @@ func (p *Page) upload(w http.ResponseWriter, r *http.Request) {
 func (p *Page) sendUpload(ctx context.Context, form url.Values, name string, file io.Reader) string {
 	again := url.Values{"link": form["link"]}
 	show := func(o outcome) string { return "upload" + p.remember(o) + "&" + again.Encode() }
-	folder, err := os.MkdirTemp(p.member.Dir.Path(""), "sending-")
+	folder, end, err := outbox.Stage(p.member.Dir.Path(""))
 	if err != nil {
 		return show(failure("", err, name))
 	}
-	defer func() { _ = os.RemoveAll(folder) }() // what stays is in the router's private directory
+	defer end()
 	path := filepath.Join(folder, name)
 	var traces metadata.Traces
 	if err = writeNew(path, file); err == nil {

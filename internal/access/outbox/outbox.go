@@ -181,6 +181,7 @@ func Cancellation(secret [32]byte, id inbox.ID) home.Notice {
 
 // sweep removes notes that have lost their entries, and what killed commands have left.
 func (o Outbox) sweep() {
+	SweepStaged(filepath.Dir(o.path))
 	files, _ := os.ReadDir(o.path) // most routers have no outbox
 	for _, file := range files {
 		path := filepath.Join(o.path, file.Name())

@@ -157,13 +157,10 @@ func increment(number []byte) {
 	}
 }
 
-// texSigns are the codes of quotation marks and dashes in a font of bitmaps.
-const texSigns = "\x10\x11\x15\x16"
-
 var (
 	// builtIn is a line of the encoding with which the program of a Type 1 font begins.
 	builtIn = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`dup (\d+) ?/(\S+) put`) })
-	// texLigatures have their places in TeX's two encodings, which a font of bitmaps does not name.
+	// texLigatures have their places in TeX's two encodings, which a font need not name.
 	texLigatures = map[byte]string{11: "ff", 12: "fi", 13: "fl", 14: "ffi", 15: "ffl", 27: "ff", 28: "fi", 29: "fl", 30: "ffi", 31: "ffl"}
 )
 
@@ -181,19 +178,16 @@ func (d *document) readEncoding(f *font, described types.Dict) {
 			d.learn(f, []byte{byte(code)}, cmp.Or(texLigatures[byte(code)], string(page.DecodeByte(byte(code)))))
 		}
 	}
-	if d.name(described["Subtype"]) == "Type3" { // TeX's encodings differ beyond ASCII, and a font of bitmaps does not name its own
-		for code := utf8.RuneSelf; code < 256; code++ {
-			delete(f.letters, string([]byte{byte(code)}))
-		}
-		for _, code := range texSigns {
-			f.letters[string(code)] = "*"
-		}
-	} else if base == "" && !strings.Contains(d.name(described["BaseFont"]), "CM") { // Adobe's standard encoding
+	if base == "" && !strings.Contains(d.name(described["BaseFont"]), "CM") { // Adobe's standard encoding
 		f.letters["\xae"], f.letters["\xaf"] = "fi", "fl"
 	} else if base == "" { // older drivers move the first codes of TeX's fonts
 		for code := byte(11); code <= 15; code++ {
 			f.letters[string([]byte{code + 163})] = texLigatures[code]
 		}
+	}
+	// Only the names of such a font's shapes count. One code is a Latin letter in some of TeX's fonts of bitmaps, and a Greek one in others.
+	if d.name(described["Subtype"]) == "Type3" {
+		clear(f.letters)
 	}
 	rename := func(code int, shape string) {
 		if letters := lettersOf(shape); letters != "" {

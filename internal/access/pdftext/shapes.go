@@ -51,7 +51,7 @@ func lettersOf(shape string) string {
 	return "*"
 }
 
-// isNumberOf reports whether a shape is only named after its code, as in TeX's fonts of bitmaps, whose codes are ASCII's.
+// isNumberOf reports whether a shape is only named after its code, which leaves the font's encoding as it is.
 func isNumberOf(shape string, code int) bool {
 	return shape == "a"+strconv.Itoa(code) || shape == strconv.Itoa(code)
 }
