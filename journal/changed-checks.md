@@ -118,7 +118,7 @@ A model that wrote none of these changes read them and the code that they check,
 
 ## After `585d2b71`
 
-A model that wrote none of these changes read each that took a line from a test, the audit or `.ci`, up to `e4f4cac1`. It ran only the tests that it added, and planted no faults.
+A model that wrote none of these changes read each that took a line from a test, the audit or `.ci`, up to `210e0827`. It ran only the tests that it added, and planted no faults.
 
 | Change | Verdict | Why |
 | --- | --- | --- |
@@ -134,6 +134,8 @@ A model that wrote none of these changes read each that took a line from a test,
 | A takeover uses a key file in virtual time | As strict | Its demands are the same, the rekey must now exit with 0, and the next test still types a phrase |
 | An addition that friends have no room for exits with 3 | Stricter | The words and the time are demanded as before |
 | The tests that were expected to fail, of bugs that are now fixed | Stricter | They must pass. The PDF is now whole, and the recovered router has the mesh's notices. A saved page passes only with the extension, and the rest is [open](bugs/saved-page-needs-the-extension.md) |
+| The tests of `lab/run` keep their routers' disks in memory | **Weaker** in one way, and left so | Events, limits and seeds are the same, but a restart that syncs too much would no longer be late there. The cause of [the failure](bugs/every-event-test-is-unsteady.md) is only inferred |
+| A PDF's font of bitmaps, a second rollback, a phrase's screen and an upload's last words | Stricter | That font must now be refused, and the others have one more demand each |
 | Plantings, `unnoticedCopy`, the holders' mesh, and mocks and rigs that follow new code | As strict | Each plants or demands the same. `unnoticedCopy` clears a memo that would have made its tests easier |
 
 It also tried to refute each exception that [the promises](../docs/promises.md) have gained without an open bug.

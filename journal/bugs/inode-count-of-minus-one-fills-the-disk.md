@@ -10,4 +10,8 @@ On a disk that gives -1 as its count of free inodes, a mirror copied nothing and
 
 **Fix.** A negative count stands for none.
 
+**Cost.** None is known.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `disk.TestADiskThatCountsNoInodesIsNotShortOfThem`.

@@ -10,4 +10,8 @@ In GNU screen, a phrase stayed in the scrollback although wick said that it woul
 
 **Fix.** Each line is erased by itself. Lines that have scrolled off the top by then, as after many wrong tries, still stay there.
 
+**Cost.** None is known.
+
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `cli.TestNoPhraseStaysInTheTerminal`.

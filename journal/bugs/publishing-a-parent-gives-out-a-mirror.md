@@ -12,4 +12,6 @@ State: fixed. Rank 2. Harm: exposure.
 
 **Cost.** A member who means it must move the mirror in after publishing. A mirror that is moved in later by mistake is published like any other files.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestNoFolderThatHoldsAMirrorIsPublishedUnasked`.

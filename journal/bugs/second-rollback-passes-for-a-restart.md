@@ -12,4 +12,6 @@ If a first router's file system was rolled back twice in a split, with no reboot
 
 **Cost.** One more call of the system for each write of an edition.
 
+**Tried and failed.** The commits have no other attempt.
+
 **Test.** `e2e.TestASnapshotThatIsPutBackWithoutARebootServesNothingOldInASplit`.
