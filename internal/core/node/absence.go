@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/witness"
@@ -16,6 +17,8 @@ const (
 	leastLeap, driftParts = 5 * time.Second, 1000
 	// toldWithin is how long a friend who has to catch up first may take to tell the time.
 	toldWithin = time.Minute
+	// sameWithin is how far two measures of one pause may differ. Words have whole seconds.
+	sameWithin = 3 * time.Second
 	// leapsEvery bounds how often one friend's word makes the router catch up, if another friend has not borne it out.
 	leapsEvery = 10 * time.Minute
 )
@@ -41,19 +44,23 @@ func (n *Node) checkRejoined() {
 // MayHaveStood says that the wall clock has gained so much on the node's. It may only have been set, but the router catches up all the same.
 // A pause below leastLeap is too short to matter to a friend who was off, so none is awaited.
 func (n *Node) MayHaveStood(length time.Duration) {
-	if length < leastLeap && n.directory.CaughtUp() {
+	switch {
+	case length < leastLeap && n.directory.CaughtUp():
 		n.directory.Rejoin()
-	} else {
-		n.makeUpForPause()
+	case slices.ContainsFunc(n.friends[:], func(f friend) bool { return f.lead.leaptLately(n.loop.Now()) }):
+		// The clock may have been put right after a pause that friends have shown already, so their next leap would be a new one.
+		n.makeUpForPause(0)
+	default:
+		n.makeUpForPause(length)
 	}
 }
 
-// makeUpForPause begins a catch-up. Each friend's next word will show the same pause.
-func (n *Node) makeUpForPause() {
+// makeUpForPause begins a catch-up. Each friend's next word may show a pause of this length, which is then the same one.
+func (n *Node) makeUpForPause(length time.Duration) {
 	n.directory.Resync()
 	for i := range n.friends {
 		f := &n.friends[i]
-		f.lead.excusedUntil, f.lead.dissents = n.loop.Now()+toldWithin, f.up
+		f.lead.excused, f.lead.excusedUntil, f.lead.dissents = length, n.loop.Now()+toldWithin, f.up
 	}
 }
 
@@ -61,10 +68,14 @@ func (n *Node) makeUpForPause() {
 type lead struct {
 	last    witness.Telling
 	leaptAt time.Duration // when it last made the router catch up
-	// Until then, a leap in its next word is that of a pause which is already known.
-	excusedUntil time.Duration
+	// Until then, a leap of about this length in its next word is that of a pause which is already known.
+	excused, excusedUntil time.Duration
 	// dissents says that it was up at the last pause, and has shown no leap since.
 	dissents bool
+}
+
+func (l *lead) leaptLately(now time.Duration) bool {
+	return l.leaptAt != 0 && now-l.leaptAt < leapsEvery
 }
 
 // checkLeap takes a friend's word on the time. A friend sends one first whenever its tunnel comes up, or else once its witnesses have answered.
@@ -72,9 +83,10 @@ func (n *Node) checkLeap(l *lead, heard witness.Telling) {
 	now := n.loop.Now()
 	leap, age, known := heard.AheadOf(l.last)
 	showsPause := known && leap > leastLeap+age/driftParts
-	if showsPause && now >= l.excusedUntil && n.directory.CaughtUp() && !n.mayHaveLied(l) {
+	isKnown := now < l.excusedUntil && (leap-l.excused).Abs() <= sameWithin
+	if showsPause && !isKnown && n.directory.CaughtUp() && !n.mayHaveLied(l) {
 		l.leaptAt = now
-		n.makeUpForPause()
+		n.makeUpForPause(leap)
 		n.reviewAnswering()
 	}
 	l.excusedUntil, l.dissents = 0, l.dissents && !showsPause
@@ -86,7 +98,7 @@ func (n *Node) checkLeap(l *lead, heard witness.Telling) {
 // mayHaveLied reports whether a friend has lately started a catch-up, for a pause that another friend has not shown.
 // A true pause shows in the word of every friend who is up. The only one could keep the router dark without a lie.
 func (n *Node) mayHaveLied(l *lead) bool {
-	if l.leaptAt == 0 || n.loop.Now()-l.leaptAt >= leapsEvery {
+	if !l.leaptLately(n.loop.Now()) {
 		return false
 	}
 	for i := range n.friends {
