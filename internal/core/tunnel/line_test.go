@@ -164,3 +164,17 @@ func TestAFriendInTheSameHomeNeitherWaitsForTheUplinkNorUsesItUp(t *testing.T) {
 		t.Errorf("90%% of pages took %v; shares %.2f", quantile(took, 0.9), shares)
 	}
 }
+
+func TestALoneTunnelsSpikesNeverSlowTheSharedPacer(t *testing.T) {
+	long.Test(t)
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, line{mbit: 50, delay: 15 * ms}, 50)
+		saturate(n, a, b, 3*time.Second)
+		n.spike(spikeShapes["mostly short"], true, &a.line, &b.line)
+		for range 100 {
+			if saturate(n, a, b, 100*ms); a.Endpoint.line.Rate()*8 < 0.98*50e6 {
+				t.Fatalf("it has fallen to %.1f Mbit/s", a.Endpoint.line.Rate()*8/1e6)
+			}
+		}
+	})
+}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// One cut leaves at least leastCut of the line's rate, unless several tunnels show that it carries far less.
+	// One cut leaves at least leastCut of the line's rate, unless the line carries far less.
 	leastCut = 0.75
 	// An overflow leaves overflowCut, which is about what TCP leaves, so that the two share the line.
 	overflowCut = 0.85
@@ -27,8 +27,7 @@ type lineSearch struct {
 	cutTo       float64
 	cutAt       time.Duration
 	hold        time.Duration
-	// No faster rate is tried until then, by one tunnel and by several. One alone cannot show that the others share its queue.
-	holdAlone, holdSeveral time.Duration
+	heldUntil   time.Duration // no faster rate is tried before
 
 	cuts      int           // in a row that have not shortened the queue
 	cutFor    time.Duration // the queue at the last of them
@@ -41,11 +40,7 @@ func (s *lineSearch) restart(uplink float64) {
 	s.endHold()
 }
 
-func (s *lineSearch) endHold() { s.holdAlone, s.holdSeveral = longAgo, longAgo }
-
-func (s *lineSearch) mayRaise(now time.Duration, t *lineTrial) bool {
-	return now >= s.holdAlone || t.several() && now >= s.holdSeveral
-}
+func (s *lineSearch) endHold() { s.heldUntil = longAgo }
 
 // judge sets the rate that a trial calls for.
 func (l *Line) judge(now time.Duration, t *lineTrial) {
@@ -60,7 +55,8 @@ func (l *Line) judge(now time.Duration, t *lineTrial) {
 	if swamped := excess > lowQueue && t.lostMoreThan(crowdedLoss, 2); swamped || now > s.cutAt+tolerateFor {
 		s.tolerated, s.cuts, s.uncut = 0, 0, l.rate // so much loss shows that the queue is ours
 	}
-	queued := excess > s.tolerated+lowQueue && (full || t.several() && t.pressed)
+	// A queue that one tunnel alone has met is for its Controller, which knows that path's holdups.
+	queued := excess > s.tolerated+lowQueue && t.several() && (full || t.pressed)
 	calm := excess < s.tolerated+lowQueue*5/8
 	if cutsHaveWorked := excess < lowQueue+s.tolerated/2 && full && now > s.cutAt+firstHold; cutsHaveWorked || now > s.cutAt+lineStreak {
 		s.cuts, s.uncut = 0, l.rate
@@ -86,7 +82,7 @@ func (l *Line) judge(now time.Duration, t *lineTrial) {
 		l.tolerate(excess)
 	case queued:
 		l.cut(now, t, excess)
-	case calm && full && s.mayRaise(now, t):
+	case calm && full && now >= s.heldUntil:
 		l.setRate(max(l.rate, min(l.rate*(1+s.step), t.carried*(1+s.reach))), 0)
 		s.step = min(s.step*3/2, s.reach)
 	}
@@ -107,7 +103,7 @@ func (l *Line) tolerate(excess time.Duration) {
 // cut slows down to what the line has carried, and further if that has not shortened its queue.
 func (l *Line) cut(now time.Duration, t *lineTrial, excess time.Duration) {
 	s, rate := &l.search, t.carried*lineShare
-	if farLess := t.several() && rate > 0 && rate <= roundedShare*l.rate; l.rate > 0 && !farLess {
+	if farLess := rate > 0 && rate <= roundedShare*l.rate; l.rate > 0 && !farLess {
 		rate = max(min(rate, 0.99*l.rate), leastCut*l.rate)
 	}
 	if s.cuts == 0 || excess > s.cutFor*3/4 {
@@ -128,19 +124,13 @@ func (l *Line) drain(now time.Duration, t *lineTrial) {
 	}
 }
 
-// slowTo lowers the rate on the evidence of some tunnels. One tunnel alone cannot narrow the line.
+// slowTo lowers the rate on the evidence of several tunnels.
 func (l *Line) slowTo(now time.Duration, rate float64, tunnels uint32) {
-	s, least := &l.search, l.least()
-	if !several(tunnels) && !l.narrowed() {
-		least = roundedShare * l.uplink
-	}
-	l.setRate(max(rate, least), tunnels|l.paced&l.sightings.queuedSince(now-narrowedFor/2))
+	s := &l.search
+	l.setRate(max(rate, l.least()), tunnels|l.paced&l.sightings.queuedSince(now-narrowedFor/2))
 	s.hold = min(max(4*s.hold, firstHold), longestHold)
 	if math.Abs(l.rate-s.cutTo) > 0.03*s.cutTo {
 		s.hold = firstHold
 	}
-	l.fullAt, s.cutAt, s.cutTo, s.step, s.holdAlone = now, now, l.rate, firstStep, now+s.hold
-	if several(tunnels) {
-		s.holdSeveral = now + s.hold
-	}
+	l.fullAt, s.cutAt, s.cutTo, s.step, s.heldUntil = now, now, l.rate, firstStep, now+s.hold
 }
