@@ -8,7 +8,7 @@ A laptop that woke beside one friend who was off, and another who was catching u
 
 **Cause.** A leap in a friend's time shows a router that its own clocks have stood still. A friend who is catching up tells the time only afterwards, so its word showed the same sleep again, once the router had already caught up.
 
-**Fix.** For a minute after a router has noticed a pause, a leap in each friend's next word is taken for that same pause.
+**Fix.** For a minute after a router has noticed a pause, a leap [of that length](set-clock-excuses-the-next-pause.md) in each friend's next word is taken for that same pause.
 
 **Tried and failed.** The first fix forgot the word of each friend whose tunnel had come up anew. It passed a test in which the sleeper's socket kept its datagrams. On real routers it changed nothing in two runs, since a sleeper never sees its tunnels go down. The test now drops those datagrams.
 

@@ -59,8 +59,8 @@ func (n *Node) MayHaveStood(length time.Duration) {
 func (n *Node) makeUpForPause(length time.Duration) {
 	n.directory.Resync()
 	for i := range n.friends {
-		f := &n.friends[i]
-		f.lead.excused, f.lead.excusedUntil, f.lead.dissents = length, n.loop.Now()+toldWithin, f.up
+		l := &n.friends[i].lead
+		l.excused, l.excusedUntil = length, n.loop.Now()+toldWithin
 	}
 }
 
@@ -70,7 +70,7 @@ type lead struct {
 	leaptAt time.Duration // when it last made the router catch up
 	// Until then, a leap of about this length in its next word is that of a pause which is already known.
 	excused, excusedUntil time.Duration
-	// dissents says that it was up at the last pause, and has shown no leap since.
+	// dissents says that it was up at the last pause that a friend showed, and has shown no leap since.
 	dissents bool
 }
 
@@ -86,6 +86,9 @@ func (n *Node) checkLeap(l *lead, heard witness.Telling) {
 	isKnown := now < l.excusedUntil && (leap-l.excused).Abs() <= sameWithin
 	if showsPause && !isKnown && n.directory.CaughtUp() && !n.mayHaveLied(l) {
 		l.leaptAt = now
+		for i := range n.friends {
+			n.friends[i].lead.dissents = n.friends[i].up
+		}
 		n.makeUpForPause(leap)
 		n.reviewAnswering()
 	}

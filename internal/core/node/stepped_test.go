@@ -124,24 +124,27 @@ func TestAClockThatIsSetExcusesNoLaterPause(t *testing.T) {
 	t.Parallel()
 	const s = time.Second
 	for _, c := range []struct{ earlier, step, pause time.Duration }{{8 * s, 8 * s, 40 * s}, {8 * s, 8 * s, 8 * s}, {0, time.Hour, 40 * s}, {0, 8 * s, 40 * s}} {
-		m, others := withOutsiders(t, 10, 1, 1)
-		r := others[0]
-		join(r, m.Routers[:2]...)
-		m.Start().Run(time.Minute)
-		pause := func(length time.Duration) {
-			m.Split(10, true)
-			r.Freeze(length)
-			m.Split(10, false)
-		}
-		if c.earlier > 0 {
-			pause(c.earlier)
-			m.Run(7 * time.Second)
-		}
-		stepClock(r, c.step)
-		m.Run(12 * time.Second)
-		m.Must("it catches up", promised, r.Node.CaughtUp)
-		if pause(c.pause); !m.Until(2*time.Second, func() bool { return !r.Node.Directory().CaughtUp() }) {
-			t.Errorf("%+v: the pause has started no catch-up", c)
+		for off := range 2 {
+			m, others := withOutsiders(t, 10, 1, 1)
+			r := others[0]
+			join(r, m.Routers[:2]...)
+			m.Start().Run(time.Minute)
+			pause := func(length time.Duration) {
+				m.Split(10, true)
+				r.Freeze(length)
+				m.Split(10, false)
+			}
+			if c.earlier > 0 {
+				pause(c.earlier)
+				m.Run(7 * time.Second)
+			}
+			stepClock(r, c.step)
+			m.Run(12 * time.Second)
+			m.Must("it catches up", promised, r.Node.CaughtUp)
+			m.Routers[off].Kill()
+			if pause(c.pause); !m.Until(2*time.Second, func() bool { return !r.Node.Directory().CaughtUp() }) {
+				t.Errorf("%+v, with friend %d off: the pause has started no catch-up", c, off)
+			}
 		}
 	}
 }
