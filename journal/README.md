@@ -82,6 +82,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [A takeover is a retry above the session](takeover-by-retry.md) | In use |
 | [A page in one round trip](one-round-trip.md) | Partly gone: [the common pass](common-pass.md) replaced day keys |
 | [The common pass](common-pass.md) | In use |
+| [Locking an answer that leaves before its link has come](locked-answers.md) | In use |
 | [Slot keys under a lock that friends keep](slot-keys.md) | In use |
 | [The gate for slot keys](slot-keys-gate.md) | In use |
 | [Friends store the locks that they keep](lost-locks.md) | In use |
@@ -195,6 +196,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [An independent test of histories](history-tested.md) | A record of 0.7 |
 | [The door of an old disk](doors-of-old-disks.md) | Partly gone: the new door, which lost |
 | [Arbiters that answer](arbiters-that-answer.md) | In use |
+| [Vouching without a wait](vouching.md) | In use |
 | [A follower shows one whole edition](whole-editions.md) | In use |
 | [Why a follower copied more slowly than a reader read](quick-copies.md) | In use |
 | [Erasures by receipt](erasures-by-receipt.md) | In use |

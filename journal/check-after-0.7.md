@@ -33,10 +33,18 @@ Each had been measured only on the lab's workloads, which have no barred friend,
 Thirty drawn stories with kills, skipped days and upgrades from 0.7.0 had no wrong result in 97 restores and 59 erasures. Directories that 0.7.0 wrote opened whole, with second routers, inboxes, mirrors and waiting erasures, and three recipes for recovery worked.
 Its 14 finds were in published files and in commands that end or move something. Several came from feeding wick the output of real programs, such as LibreOffice, Sphinx and VitePress. Release 0.7.0 had twelve.
 
+## Two tests of the fixes
+
+Two further models then had half an hour each to break the fixes for those finds, and the others of the same hours. They found nine bugs, all since fixed. Each was a hole in a new fix or was made by one, and one [lost confirmed decisions](bugs/one-friend-holds-190-sites.md).
+Nobody new has tried the fixes for those nine.
+
+[The lock on first answers](locked-answers.md) held: all 3,646 requests by good links were right, and none of 355 with a wrong pass read a page, where 100 of 214 did beside a holder on 0.7.0.
+Second routers gave no wrong answer to 3,277 requests amid 572 edits and 39 faults, in part beside 0.7.0.
+
 ## Leads that nobody has followed
 
 - After a relay dies, `wick status` can call all sites unreachable for 10 s while they answer.
 - In one run each, a stream with `--legs 0` lagged 10 s beside downloads, and uploads of 700 kB in an overload took 29 s where 0.7.0, on other legs, took 5.
 - Beside a running router of 0.7.0, a new command says "upgrade wick" where a restart is needed.
-- Erasing a renamed folder took versions that 0.7.0 had sealed under its old name. wick warned only after the order, and exited with 0. That was seen once.
-- Words under a drawn black rectangle reached a page that was made of the document. That was seen once.
+- A lock's announced size may let a relay recognise it. A logout may clear what a machine remembers of a site's edition. A site whose edition is empty at an upgrade may not wait for its old follower. All three are from reading.
+- After an upgrade on a Btrfs disk that is already full, the fifth revocation fails with an error.

@@ -25,7 +25,7 @@ The figures are of 693 pages of 50 KiB on 200 simulated routers, with the defaul
 
 ## How the lock is made
 
-- **It has 256 places however many links there are,** as a key list has, and the key and all places are new for each answer. So it shows no reader how many links there are, or that they have changed.
+- **It has 256 places, or 512 or 768 for more links,** as a key list has, and the key and all places are new for each answer. So it shows a reader only whether a site has over 256 or 512 links, and not that they have changed.
 - **It travels as two records of a page's size, just before the answer,** and counts towards the answer's filled size. In the reply itself it would have told an entry that the site is unlisted. A visitor whose link comes first, as in a crowd, gets none.
 - **Places derive from the links' openers,** which take scrypt. With a plain hash, a reader could guess others' passes 256 at a time.
 - **A spare bit of the hello says that the reader opens locks.** A new common pass would also have done that, but new readers would then have taken two trips at every site that has not upgraded.
