@@ -231,6 +231,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | fixed | exposure | 2 |
 | [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | fixed | exposure | 2 |
 | [page-uncovers-overtyped-words](bugs/page-uncovers-overtyped-words.md) | fixed | exposure | 2 |
+| [sent-file-stays-in-the-directory](bugs/sent-file-stays-in-the-directory.md) | fixed | exposure | 2 |
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | fixed | exposure | 3 |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | fixed | exposure | 3 |
 | [manuscript-folder-names-its-author](bugs/manuscript-folder-names-its-author.md) | fixed | exposure | 3 |
@@ -655,6 +656,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [settings-name-the-author](bugs/settings-name-the-author.md) | fixed | exposure | 1 |
 | [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | fixed | exposure | 1 |
 | [sphinx-source-is-served-with-its-author](bugs/sphinx-source-is-served-with-its-author.md) | fixed | exposure | 1 |
+| [tex-pdf-has-the-members-name](bugs/tex-pdf-has-the-members-name.md) | fixed | exposure | 1 |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | fixed | exposure | 1 |
 | [vitepress-script-has-the-front-matter](bugs/vitepress-script-has-the-front-matter.md) | fixed | exposure | 1 |
 | [withdrawn-file-still-served](bugs/withdrawn-file-still-served.md) | fixed | exposure | 1 |
@@ -1019,6 +1021,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | fixed | wrong answer | 2 |
 | [replaced-router-gives-out-a-dead-link](bugs/replaced-router-gives-out-a-dead-link.md) | fixed | wrong answer | 2 |
 | [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | fixed | wrong answer | 2 |
+| [set-clock-excuses-the-next-pause](bugs/set-clock-excuses-the-next-pause.md) | fixed | wrong answer | 2 |
 | [third-pause-starts-no-catch-up](bugs/third-pause-starts-no-catch-up.md) | fixed | wrong answer | 2 |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | fixed | wrong answer | 2 |
 | [arbiter-on-an-old-disk-votes](bugs/arbiter-on-an-old-disk-votes.md) | fixed | wrong answer | 3 |
@@ -1090,6 +1093,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [slow-holder-is-taken-for-lost](bugs/slow-holder-is-taken-for-lost.md) | fixed | availability | 2 |
 | [slow-line-return](bugs/slow-line-return.md) | fixed | availability | 2 |
 | [slow-steady-download-from-a-web-server](bugs/slow-steady-download-from-a-web-server.md) | fixed | availability | 2 |
+| [small-pdf-fills-the-router](bugs/small-pdf-fills-the-router.md) | fixed | availability | 2 |
 | [stray-hello-spoils-a-takeover](bugs/stray-hello-spoils-a-takeover.md) | fixed | availability | 2 |
 | [two-moved-routers-shut-every-door](bugs/two-moved-routers-shut-every-door.md) | fixed | availability | 2 |
 | [two-rekeys-fail-a-get](bugs/two-rekeys-fail-a-get.md) | fixed | availability | 2 |
@@ -1173,6 +1177,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | fixed | availability | 3 |
 | [shallow-line-is-half-used](bugs/shallow-line-is-half-used.md) | fixed | availability | 3 |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | fixed | availability | 3 |
+| [spikes-slow-the-shared-pacer](bugs/spikes-slow-the-shared-pacer.md) | fixed | availability | 3 |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | fixed | availability | 3 |
 
 ## Commands and the running router
@@ -1208,6 +1213,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [mirror-republishes-a-secret-site](bugs/mirror-republishes-a-secret-site.md) | fixed | exposure | 1 |
 | [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | fixed | exposure | 1 |
 | [page-confirms-unseen-words](bugs/page-confirms-unseen-words.md) | fixed | exposure | 1 |
+| [pdf-has-a-name-in-joined-letters](bugs/pdf-has-a-name-in-joined-letters.md) | fixed | exposure | 1 |
 | [pen-name-releases-real-name](bugs/pen-name-releases-real-name.md) | fixed | exposure | 1 |
 | [publish-revives-given-up-block](bugs/publish-revives-given-up-block.md) | fixed | exposure | 1 |
 | [restore-announces-with-no-legs](bugs/restore-announces-with-no-legs.md) | fixed | exposure | 1 |
