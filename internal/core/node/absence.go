@@ -47,7 +47,7 @@ func (n *Node) MayHaveStood(length time.Duration) {
 	switch {
 	case length < leastLeap && n.directory.CaughtUp():
 		n.directory.Rejoin()
-	case slices.ContainsFunc(n.friends[:], func(f friend) bool { return f.lead.leaptLately(n.loop.Now()) }):
+	case slices.ContainsFunc(n.friends, func(f friend) bool { return f.lead.leaptLately(n.loop.Now()) }):
 		// The clock may have been put right after a pause that friends have shown already, so their next leap would be a new one.
 		n.makeUpForPause(0)
 	default:
