@@ -118,7 +118,7 @@ A model that wrote none of these changes read them and the code that they check,
 
 ## After `585d2b71`
 
-A model that wrote none of these changes read each that took a line from a test, the audit or `.ci`, up to `210e0827`. It ran only the tests that it added, and planted no faults.
+A model that wrote none of these changes read each that took a line from a test, the audit or `.ci`, up to `a80b836f`. It ran only the tests that it added, and planted no faults.
 
 | Change | Verdict | Why |
 | --- | --- | --- |
