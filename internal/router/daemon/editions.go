@@ -51,10 +51,16 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 	}
 	if _, again := s.d.editionsRead.LoadOrStore(s.block, true); err != nil {
 		s.d.editionsRead.Delete(s.block)
-	} else if state := s.d.diskState.Load(); s.file.Damaged() || s.hasGoneBack(&stored) && !s.isCatchingUp(&stored) || !again && (state == diskOld || state == diskCopied && !s.file.AsWritten()) {
+	} else if s.file.Damaged() || s.hasGoneBack(&stored) && !s.isCatchingUp(&stored) || !again && s.cameWithOldDisk() {
 		replica.PutBack(&stored)
 	}
 	return stored, s.note(err)
+}
+
+// cameWithOldDisk reports whether the directory was put back, or was copied without this file as it was last written.
+func (s *editionStore) cameWithOldDisk() bool {
+	state := s.d.diskState.Load()
+	return state == diskOld || state == diskCopied && !s.file.AsWritten()
 }
 
 // hasGoneBack reports whether the file lacks changes that it has had since the machine's start. That shows a snapshot even if no friend can.
