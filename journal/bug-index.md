@@ -500,6 +500,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [phrase-brings-back-no-secret-link](bugs/phrase-brings-back-no-secret-link.md) | fixed | lost data | 2 |
 | [renewed-old-disk-cannot-unlock-links](bugs/renewed-old-disk-cannot-unlock-links.md) | fixed | lost data | 2 |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | fixed | lost data | 2 |
+| [second-friend-crowds-out-what-the-first-had](bugs/second-friend-crowds-out-what-the-first-had.md) | fixed | lost data | 2 |
 | [second-upgrade-drops-additions](bugs/second-upgrade-drops-additions.md) | fixed | lost data | 2 |
 | [old-disk-boxes-for-a-lost-phrase](bugs/old-disk-boxes-for-a-lost-phrase.md) | fixed | lost data | 3 |
 | [old-disk-ends-boxing-of-secret-links](bugs/old-disk-ends-boxing-of-secret-links.md) | fixed | lost data | 3 |
@@ -1108,6 +1109,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | fixed | availability | 3 |
 | [frozen-router-keeps-its-slow-clock](bugs/frozen-router-keeps-its-slow-clock.md) | fixed | availability | 3 |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | fixed | availability | 3 |
+| [hiccups-move-traffic-to-a-narrow-friend](bugs/hiccups-move-traffic-to-a-narrow-friend.md) | fixed | availability | 3 |
 | [idle-data](bugs/idle-data.md) | fixed | availability | 3 |
 | [long-outage](bugs/long-outage.md) | fixed | availability | 3 |
 | [lost-lock-slows-a-site-for-days](bugs/lost-lock-slows-a-site-for-days.md) | fixed | availability | 3 |

@@ -35,7 +35,7 @@ Its 14 finds were in published files and in commands that end or move something.
 
 ## Two tests of the fixes
 
-Two further models then had half an hour each to break the fixes for those finds, and the others of the same hours. They found nine bugs, all since fixed. Each was a hole in a new fix or was made by one, and one [lost confirmed decisions](bugs/one-friend-holds-190-sites.md).
+Two further models then had half an hour each to break the fixes for those finds, and the others of the same hours. They found nine bugs, all since fixed. Each was a hole in a new fix or was made by one, and one [lost confirmed decisions](bugs/second-friend-crowds-out-what-the-first-had.md).
 Nobody new has tried the fixes for those nine.
 
 [The lock on first answers](locked-answers.md) held: all 3,646 requests by good links were right, and none of 355 with a wrong pass read a page, where 100 of 214 did beside a holder on 0.7.0.
