@@ -15,3 +15,5 @@ Closing `wick browse` while its form for an inbox waited left a plain copy of th
 **Tried and failed.** The commits have no other attempt.
 
 **Test.** `outbox.TestACopyThatAnEndedSenderLeftIsRemoved`.
+
+**A mistake on the way.** The sweep at first crashed the home page of a newcomer, who has no directory yet. `e2e.TestAWriterNeedsNoCommandAfterTheFirstStart` showed that.

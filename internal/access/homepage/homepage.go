@@ -69,7 +69,9 @@ type Page struct {
 
 // New returns the page whose path is /secret/.
 func New(member Member, secret string) *Page {
-	outbox.SweepStaged(member.Dir.Path(""))
+	if member.Dir != nil { // a newcomer has none
+		outbox.SweepStaged(member.Dir.Path(""))
+	}
 	p := &Page{member: member, top: "/" + secret + "/", token: rand.Text(), presses: map[string]*press{}}
 	p.templates = template.Must(template.New("").Funcs(p.functions()).ParseFS(files, "*.html"))
 	return p
