@@ -1175,6 +1175,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [starved-returns-by-tcp-are-late](bugs/starved-returns-by-tcp-are-late.md) | fixed | availability | 2 |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | fixed | availability | 3 |
 | [last-entry-is-kept-while-it-ails](bugs/last-entry-is-kept-while-it-ails.md) | fixed | availability | 3 |
+| [narrowed-line-recovers-late](bugs/narrowed-line-recovers-late.md) | fixed | availability | 3 |
 | [one-tunnel-crowds-out-others](bugs/one-tunnel-crowds-out-others.md) | fixed | availability | 3 |
 | [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | fixed | availability | 3 |
 | [shallow-line-is-half-used](bugs/shallow-line-is-half-used.md) | fixed | availability | 3 |

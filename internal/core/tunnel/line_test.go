@@ -178,3 +178,17 @@ func TestALoneTunnelsSpikesNeverSlowTheSharedPacer(t *testing.T) {
 		}
 	})
 }
+
+func TestALineThatHadNarrowedIsSoonUsedAgain(t *testing.T) {
+	long.Test(t)
+	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+		h := newHome(t, seed, 10)
+		h.hub.line.mbit = 1.2
+		h.run(time.Duration(20+2*seed) * time.Second)
+		h.hub.line.mbit = 10
+		h.run(4 * time.Second)
+		if mbit := h.hub.Endpoint.line.Rate() * 8 / 1e6; mbit < 2.4 {
+			t.Errorf("after 4 s it sends %.1f Mbit/s", mbit)
+		}
+	})
+}

@@ -129,7 +129,8 @@ func (l *Line) slowTo(now time.Duration, rate float64, tunnels uint32) {
 	s := &l.search
 	l.setRate(max(rate, l.least()), tunnels|l.paced&l.sightings.queuedSince(now-narrowedFor/2))
 	s.hold = min(max(4*s.hold, firstHold), longestHold)
-	if math.Abs(l.rate-s.cutTo) > 0.03*s.cutTo {
+	// A line that is far below its uplink may recover at any moment, and only a faster rate can show that.
+	if isFarBelowUplink := l.uplink > 0 && l.narrowed(); isFarBelowUplink || math.Abs(l.rate-s.cutTo) > 0.03*s.cutTo {
 		s.hold = firstHold
 	}
 	l.fullAt, s.cutAt, s.cutTo, s.step, s.heldUntil = now, now, l.rate, firstStep, now+s.hold
